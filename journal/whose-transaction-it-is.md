@@ -2,23 +2,40 @@
 
 ## The problem
 
-A Python transaction must answer two questions: which writes it holds, and which call ends it. One list of batches in a context variable answered both, and independent testers showed six bugs in that. Five were about the end.
+A Python transaction must know which writes it holds. Its own worker and a stranger make the same calls, so nothing tells them apart.
+
+## Three schemes that failed
+
+| A transaction belonged to | What broke |
+|---|---|
+| Its thread | A failure [dropped another coroutine's file](bugs/transaction-cancels-another-coroutine.md), and [pyarrow's threads escaped](bugs/failed-transaction-delivers-a-dataset.md) |
+| Its context, as a list of batches in a context variable | Threads still escaped. [Another task could not end it](bugs/transaction-ended-elsewhere-delivers-nothing.md), [a second end cancelled the outer one](bugs/second-end-cancels-the-outer-transaction.md), and [batches were lost](bugs/transaction-in-batches-loses-the-rest.md) |
+| The work that it started, by patches to `Thread.start` and `ThreadPoolExecutor.submit` | [Older threads](bugs/transaction-misses-an-older-worker.md) and [callbacks](bugs/pools-work-escapes-a-transaction.md) escaped, and [a second start stranded its workers](bugs/second-start-strands-its-workers.md). A library must not change those classes either |
+
+## The rule
+
+A transaction belongs to its filesystem object, whatever the thread, as in fsspec and release 0.6. The program says what belongs together by the object that it hands on.
+
+| What that lost in silence | Now |
+|---|---|
+| A failure [dropped another thread's closed file](bugs/transaction-cancels-anothers-write.md) | A warning names every dropped file. The bytes stay unless the starter closed it |
+| Two transactions overlapped on one object | The second start raises, if it is another thread's or task's |
+| A file was open at the end | It is not delivered. Its `close` raises, and keeps the bytes |
+| fsspec's cache goes by a thread's number, so tasks and later threads shared an object unawares | It goes by the thread or task itself, and holds objects weakly. A caller with a transaction open gets that transaction's object |
+| [A keyword made another object](bugs/write-option-escapes-a-transaction.md) | That object shares the plain one's transactions |
+
+Turning the cache off would be simpler. But then `df.to_parquet(URL)` would escape the block around it.
 
 ## Which call ends it
 
-As in fsspec, the transaction object holds its files, and the batches are gone. Any thread may complete it, a second end does nothing, and a start with no end delivers nothing. `test_transaction_ends.py` plays eight endings on fsspec's local filesystem too, and expects the same files.
+Any thread may complete a transaction object, and a second end does nothing. `end_transaction` ends the filesystem's innermost one. It raises for another caller's block, and in a block whose inner start has ended already.
 
-`end_transaction` names no object. It ends the caller's transaction, or else the filesystem object's one start. In a block whose inner start has ended already it raises, as it may mean either.
+Only a block is sure to end. So only a block holds back an inner transaction's files, and a block after an abandoned start delivers its own.
 
-## Which writes it holds
+`python/tests/test_transactions.py` plays each story on fsspec's local filesystem too, and states where the two differ.
 
-| Rule | Result |
-|---|---|
-| All through its filesystem object, as in fsspec and release 0.6 | One thread's or coroutine's failure [dropped another's write](bugs/transaction-cancels-anothers-write.md) that had returned, and [a keyword escaped](bugs/write-option-escapes-a-transaction.md). Going back would bring back those losses |
-| Those of its own thread and coroutines | [pyarrow's threads escaped](bugs/failed-transaction-delivers-a-dataset.md), and so did any pool's |
-| **Those of the work that it starts** | Kept |
-| Refuse every other thread's write meanwhile | Not built. It refuses ordinary work |
+## What remains
 
-Python hands a context to coroutines and to `asyncio.to_thread`, but not to a thread or a pool's task. So the first transaction wraps `Thread.start` and `ThreadPoolExecutor.submit`, to pass on this one variable. Changing Python's own classes is the cost. A program with no transaction is left alone.
-
-A thread of compiled code has no context and no frame of the program's. There the filesystem object decides, and the write raises if two transactions are open on that. [A plain queue](bugs/transaction-misses-an-older-worker.md) still hides who asked.
+- A worker's file is delivered if it is [opened after the failure](bugs/failed-transaction-delivers-late-tasks.md), or [by URL](bugs/workers-url-escapes-a-transaction.md).
+- fsspec caches its own layers, such as `simplecache::`, by a thread's number. Tasks that share one get the errors and warnings above. This is from reading.
+- Nothing deletes the kept files, and pyarrow's threads count as other threads.

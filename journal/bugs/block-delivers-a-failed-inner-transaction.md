@@ -22,4 +22,4 @@ A start that never ended delivers nothing, as on a local disk. See [the rule](..
 
 ## Test
 
-The case `not_inside_a_block` in `python/tests/test_transaction_ends.py`.
+The case `not_inside_a_block` in `python/tests/test_transactions.py`.

@@ -16,8 +16,8 @@ Since [an earlier fix](transaction-cancels-anothers-write.md), a transaction hol
 
 ## Fix
 
-A transaction also holds the files of the threads and pool tasks that it starts, and those that a compiled library's threads write through its filesystem object. See [the rule](../whose-transaction-it-is.md). [An older worker](transaction-misses-an-older-worker.md) is still misjudged.
+A transaction belongs to its filesystem object, whatever the thread. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`test_a_transaction_holds_back_what_arrows_threads_write_through_its_filesystem` and `test_a_failed_transaction_undoes_its_threads_writes_and_no_others` in `python/tests/test_transactions.py`.
+The row `datasets` in `python/tests/test_transactions.py`.

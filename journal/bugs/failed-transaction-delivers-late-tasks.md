@@ -20,7 +20,9 @@ A task inherits the transaction, but `_current` passes over one that has ended, 
 
 ## Fix
 
-None has been tried.
+Part of it is mended. A file that is open at the failure is never delivered, and its `close` raises.
+
+A file that is opened after the end is still delivered, as in fsspec. That call is the same as any later write through the object. Telling them apart needs [the patched threads that were removed](../whose-transaction-it-is.md). Put the pool's block inside the transaction's, so that the tasks end first.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A pool's callbacks, and a transaction that spans its tasks, escape a cancellation
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: no. The second case came with ed819336.
 
 ## Fix
 
-None has been tried.
+A transaction belongs to its filesystem object, whatever the thread. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/writes/pools-work-escapes-a-transaction.py` is expected to fail.
+The rows `a_callback` and `across_a_pools_tasks` in `python/tests/test_transactions.py`.

@@ -22,4 +22,4 @@ docs/python.md: a transaction delivers its files when it ends (R45). In release 
 
 ## Test
 
-The case `twice` in `python/tests/test_transaction_ends.py`.
+The case `twice` in `python/tests/test_transactions.py`.

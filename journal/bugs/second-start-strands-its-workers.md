@@ -1,6 +1,6 @@
 # A second `start_transaction` loses all that the first one's threads write later
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: no. It came with ed819336.
 
 ## Fix
 
-None has been tried.
+A transaction belongs to its filesystem object, whatever the thread. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/writes/second-start-strands-its-workers.py` is expected to fail.
+The row `a_pool_across_two_starts` in `python/tests/test_transactions.py`.

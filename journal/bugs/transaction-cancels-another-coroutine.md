@@ -16,10 +16,10 @@ A transaction belonged to [its thread](transaction-cancels-anothers-write.md), w
 
 ## Fix
 
-Each start has its own list of files, kept in a context variable. A coroutine sees only its own starts, and those that were open where it was created.
+Each task gets its own filesystem object. If tasks are handed one object, a failure names and keeps the other's files, and a second transaction is refused.
 
-Giving each task its own transaction would be simpler. But then `asyncio.gather` or `asyncio.run` inside a block would escape it.
+The first fix used a context variable. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`test_a_failed_transaction_undoes_its_coroutines_writes_and_no_others` in `python/tests/test_transactions.py`.
+The rows `tasks` and `overlapping_tasks` in `python/tests/test_transactions.py`.

@@ -16,10 +16,10 @@ fsspec keeps a transaction in the filesystem object, which all threads share.
 
 ## Fix
 
-A transaction belongs to its thread, process and device. A nested one no longer drops the outer one's files either.
+A failure names each file that it drops, and keeps the bytes of those that another thread closed. A later thread no longer gets an earlier one's object from fsspec's cache.
 
-Nothing tells a transaction's own worker thread from a stranger. So a worker's files, which were held back in release 0.6, are now delivered at once, each of them whole. That was chosen over losing a file whose call has returned. [A later rule](../whose-transaction-it-is.md) follows most workers.
+The first fix gave a transaction to its thread, which let its own workers escape. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`test_a_failed_transaction_undoes_its_threads_writes_and_no_others` in `python/tests/test_transactions.py`.
+The rows `old_and_new_threads` and `overlapping_threads` in `python/tests/test_transactions.py`.

@@ -16,8 +16,8 @@ Each child inherited the open transaction, and nobody ended that copy.
 
 ## Fix
 
-A transaction belongs to [its thread, process and device](transaction-cancels-anothers-write.md).
+A forked child has no open transaction.
 
 ## Test
 
-`test_a_failed_transaction_undoes_its_threads_writes_and_no_others` in `python/tests/test_transactions.py`.
+The row `a_fork` in `python/tests/test_transactions.py`.

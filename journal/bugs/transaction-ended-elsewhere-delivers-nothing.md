@@ -22,4 +22,4 @@ Any thread or task may end a transaction. See [the rule](../whose-transaction-it
 
 ## Test
 
-The cases `in_a_worker`, `in_an_older_thread` and `after_its_coroutine` in `python/tests/test_transaction_ends.py`.
+The cases `in_a_worker`, `in_an_older_thread` and `after_its_coroutine` in `python/tests/test_transactions.py`.

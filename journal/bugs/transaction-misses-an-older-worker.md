@@ -1,6 +1,6 @@
 # A transaction cannot tell for whom an older thread works
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ A queue, or a pool in compiled code, carries no sign of who asked.
 
 ## Fix
 
-Three rules [were built](../whose-transaction-it-is.md). The calls of a worker and of a stranger are the same here, so each rule fails one of them. Use a `ThreadPoolExecutor` or `asyncio.to_thread`, and a filesystem object for each thread that calls pyarrow.
+A transaction belongs to its filesystem object, whatever the thread. See [the rule](../whose-transaction-it-is.md). A stranger's files through that object are held too. A failure names them, and keeps their bytes.
 
 ## Test
 
-`test_a_transaction_knows_for_whom_an_older_thread_works` in `python/tests/test_transactions.py` is expected to fail.
+The rows `old_and_new_threads` and `datasets` in `python/tests/test_transactions.py`.

@@ -22,4 +22,4 @@ A transaction object that was never started stands for the caller's current one,
 
 ## Test
 
-The case `by_a_wrapper` in `python/tests/test_transaction_ends.py`.
+The case `by_a_wrapper` in `python/tests/test_transactions.py`.

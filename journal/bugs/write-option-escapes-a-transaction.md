@@ -16,8 +16,8 @@ The keyword is an option of the filesystem, so fsspec made another object.
 
 ## Fix
 
-A transaction belongs to [its thread, process and device](transaction-cancels-anothers-write.md).
+An object with a write's keywords shares the transactions of the object without them. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`test_a_failed_transaction_undoes_its_threads_writes_and_no_others` in `python/tests/test_transactions.py`.
+The rows `urls` and `urls_in_a_task` in `python/tests/test_transactions.py`.

@@ -1,13 +1,20 @@
-"""A transaction holds back the files of its own code and of that code's workers, and no others."""
+"""A transaction leaves the files that it would on a local disk, and loses none in silence."""
 
 import asyncio
 import multiprocessing
+import re
 import subprocess
 import sys
+import tempfile
 import threading
+import warnings
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from typing import Any
 
 import fsspec
 import pyarrow
@@ -17,168 +24,345 @@ import pytest
 from countdown import CountdownFileSystem
 
 
-def names_in(folder: Path) -> set[str]:
-    return {it.name for it in folder.glob("*")}
+@dataclass
+class Write:
+    """Writes files that hold their own names into ``folder``. They arrive in ``arrivals``."""
+
+    fs: Any
+    folder: str
+    arrivals: Path
+
+    def __call__(self, name: str) -> None:
+        with self.open(name):
+            pass
+
+    def open(self, name: str) -> Any:
+        file = self.fs.open(f"{self.folder}/{name}", "wb")
+        file.write(name.encode())
+        return file
+
+    def by_url(self, name: str, **options: Any) -> None:
+        with fsspec.open(
+            self.fs.unstrip_protocol(f"{self.folder}/{name}"), "wb", **options
+        ) as file:
+            file.write(name.encode())
+
+    def dataset(self, name: str) -> None:
+        table = pyarrow.table({"shot": [1, 2], "frames": [24, 48]})
+        path = f"{self.folder}/{name}"
+        pyarrow.parquet.write_to_dataset(table, path, partition_cols=["shot"], filesystem=self.fs)
+
+    def arrived(self) -> set[str]:
+        files = (it for it in self.arrivals.rglob("*") if it.is_file())
+        return {it.relative_to(self.arrivals).parts[0] for it in files}
 
 
-def write_dataset(fs: CountdownFileSystem, path: str) -> None:
-    table = pyarrow.table({"shot": [1, 2], "frames": [24, 48]})
-    pyarrow.parquet.write_to_dataset(table, path, partition_cols=["shot"], filesystem=fs)
+@contextmanager
+def failing(fs: Any) -> Iterator[None]:
+    with suppress(KeyError), fs.transaction:
+        yield
+        raise KeyError
 
 
-def test_a_failed_transaction_undoes_its_threads_writes_and_no_others(
-    fs: CountdownFileSystem, writer: str, source: Path
-) -> None:
-    has_started = threading.Event()
+def in_thread(*call: Any) -> Any:
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(*call).result()
 
-    def in_worker(name: str, kind: type = threading.Thread) -> None:
-        worker = kind(target=fs.pipe_file, args=[f"{writer}/out/{name}", b"x"])
+
+def in_a_worker(fs: Any, write: Write) -> None:
+    async def job() -> None:
+        fs.start_transaction()
+        write("frame")
+        await asyncio.to_thread(fs.end_transaction)
+        write("log")
+
+    asyncio.run(job())
+
+
+def in_an_older_thread(fs: Any, write: Write) -> None:
+    with ThreadPool(1) as older:
+        fs.start_transaction()
+        write("frame")
+        older.apply(fs.end_transaction)
+
+
+def after_its_coroutine(fs: Any, write: Write) -> None:
+    async def begin() -> None:
+        fs.start_transaction()
+        write("frame")
+
+    asyncio.run(begin())
+    fs.end_transaction()
+
+
+def twice(fs: Any, write: Write) -> None:
+    with fs.transaction:
+        write("frame")
+        own = fs.start_transaction()
+        write("log")
+        own.complete()
+        # Some releases of fsspec raise this.
+        with suppress(AttributeError):
+            own.complete(commit=False)
+
+
+def not_inside_a_block(fs: Any, write: Write) -> None:
+    with fs.transaction:
+        write("frame")
+        fs.start_transaction()
+        write("failed")
+
+
+def by_a_rollback(fs: Any, write: Write) -> None:
+    fs.start_transaction()
+    write("failed")
+    fs.transaction.complete(commit=False)
+
+
+def after_a_second_start(fs: Any, write: Write) -> None:
+    for name in "failed", "frame":
+        fs.transaction.start()
+        write(name)
+    fs.end_transaction()
+
+
+def by_a_wrapper(fs: Any, write: Write) -> None:
+    for name, error in ("frame", None), ("failed", KeyError()):
+        fs.transaction.__enter__()
+        write(name)
+        fs.transaction.__exit__(error and type(error), error, None)
+
+
+def a_start_as_a_block(fs: Any, write: Write) -> None:
+    with fs.start_transaction():
+        write("frame")
+        assert not write.arrived()
+
+
+def blocks_in_a_block(fs: Any, write: Write) -> None:
+    with fs.transaction:
+        write("outer")
+        with fs.transaction:
+            write("inner")
+        with failing(fs):
+            write("failed")
+
+
+def a_block_in_a_failed_block(fs: Any, write: Write) -> None:
+    with failing(fs), fs.transaction:
+        write("inner")
+
+
+def a_block_after_a_start(fs: Any, write: Write) -> None:
+    fs.start_transaction()
+    write("outer")
+    with fs.transaction:
+        write("inner")
+    assert write.arrived() == {"inner"}
+    with failing(fs):
+        write("failed")
+    fs.end_transaction()
+
+
+def a_pool_across_two_starts(fs: Any, write: Write) -> None:
+    fs.start_transaction()
+    with ThreadPool(1) as pool:
+        fs.start_transaction()
+        pool.apply(write, ["frame"])
+        fs.end_transaction()
+        pool.apply(write, ["log"])
+
+
+def old_and_new_threads(fs: Any, write: Write) -> None:
+    with ThreadPool(1) as older, failing(fs):
+        older.apply(write, ["old"])
+        in_thread(write, "new")
+        write("own")
+
+
+def a_callback(fs: Any, write: Write) -> None:
+    go = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        with failing(fs):
+            pool.submit(go.wait).add_done_callback(lambda _: write("failed"))
+            go.set()
+            pool.submit(int).result()
+
+
+def across_a_pools_tasks(fs: Any, write: Write) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(fs.start_transaction).result()
+        pool.submit(write, "failed").result()
+        pool.submit(lambda: fs.transaction.complete(False)).result()
+
+
+def datasets(fs: Any, write: Write) -> None:
+    with failing(fs):
+        write.dataset("failed")
+    with fs.transaction:
+        write.dataset("whole")
+
+
+def a_fork(fs: Any, write: Write) -> None:
+    with failing(fs):
+        worker = multiprocessing.get_context("fork").Process(target=write, args=["fork"])
         worker.start()
         worker.join()
 
-    def in_all_ways(whose: str) -> None:
-        has_started.wait()
-        fs.pipe_file(f"{writer}/out/{whose}", b"x")
-        in_worker(f"{whose}-thread")
-        pool.submit(fs.pipe_file, f"{writer}/out/{whose}-task", value=b"x").result()
 
-    stranger = threading.Thread(target=in_all_ways, args=["other"], daemon=True)
-    stranger.start()
-    with ThreadPoolExecutor(1) as pool:
-        # The first transaction starts the pool's thread, and the second finds it running.
-        for _ in range(2):
-            with pytest.raises(KeyError), fs.transaction:
-                pool.submit(has_started.set)
-                in_all_ways("own")
-                with fsspec.open(f"countdown://{writer}/out/keyword", "wb", replace=True) as file:
-                    file.write(b"x")
-                stranger.join()
-                in_worker("fork", multiprocessing.get_context("fork").Process)
-                raise KeyError
-    assert names_in(source / "out") == {"fork", "other", "other-thread", "other-task"}
+def urls(fs: Any, write: Write) -> None:
+    with failing(fs):
+        write.by_url("plain")
+        write.by_url("keyword", replace=True)
+        in_thread(write.by_url, "thread")
 
 
-def test_a_workers_own_transaction_ends_with_the_one_that_it_works_for(
-    fs: CountdownFileSystem, writer: str, source: Path
-) -> None:
-    def work(name: str) -> None:
-        fs.start_transaction()
-        fs.pipe_file(f"{writer}/out/{name}", b"x")
-        fs.end_transaction()
+def urls_in_a_task(fs: Any, write: Write) -> None:
+    async def job() -> None:
+        urls(fs, write)
 
-    with ThreadPoolExecutor(1) as pool:
-        fs.start_transaction()
-        pool.submit(work, "held").result()
-        was_held_back = not (source / "out").exists()
-        fs.end_transaction()
-        pool.submit(work, "later").result()
-    assert was_held_back and names_in(source / "out") == {"held", "later"}
+    asyncio.run(job())
 
 
-def test_a_transaction_holds_back_what_arrows_threads_write_through_its_filesystem(
-    fs: CountdownFileSystem, writer: str, source: Path
-) -> None:
-    other = CountdownFileSystem(**fs.storage_options, skip_instance_cache=True)
-    with pytest.raises(KeyError), fs.transaction:
-        write_dataset(fs, f"{writer}/out/failed")
-        write_dataset(other, f"{writer}/out/other")
-        raise KeyError
-    with fs.transaction, fs.transaction:
-        write_dataset(fs, f"{writer}/out/whole")
-        assert names_in(source / "out") == {"other"}
-    assert names_in(source / "out/whole") == {"shot=1", "shot=2"}
+def tasks(fs: Any, write: Write) -> None:
+    async def other() -> None:
+        write("shared")
+        write.by_url("url")
+
+    with failing(fs):
+        asyncio.run(other())
 
 
-def test_arrows_threads_are_refused_between_two_transactions_of_one_filesystem(
-    fs: CountdownFileSystem, writer: str
-) -> None:
-    with ThreadPool(1) as stranger, fs.transaction:
-        stranger.apply(fs.start_transaction)
-        with pytest.raises(ValueError, match="several transactions"):
-            write_dataset(fs, f"{writer}/out")
-        stranger.apply(fs.end_transaction)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transaction-misses-an-older-worker")
-@pytest.mark.parametrize("is_own", [True, False])
-def test_a_transaction_knows_for_whom_an_older_thread_works(
-    fs: CountdownFileSystem, writer: str, source: Path, is_own: bool
-) -> None:
-    with ThreadPool(1) as older, pytest.raises(KeyError), fs.transaction:
-        if is_own:
-            older.apply(fs.pipe_file, [f"{writer}/out/own", b"x"])
-        else:
-            older.apply(write_dataset, [fs, f"{writer}/out/strangers"])
-        raise KeyError
-    assert (source / "out").exists() != is_own
-
-
-def test_an_inner_transaction_ends_with_the_outer_or_fails_alone(
-    fs: CountdownFileSystem, writer: str, source: Path
-) -> None:
-    fs.start_transaction()
-    fs.pipe_file(f"{writer}/out/outer", b"x")
+def overlapping_threads(fs: Any, write: Write) -> None:
     with fs.transaction:
-        fs.pipe_file(f"{writer}/out/inner", b"x")
-    with pytest.raises(KeyError), fs.transaction:
-        fs.pipe_file(f"{writer}/out/failed", b"x")
-        raise KeyError
-    was_held_back = not (source / "out").exists()
-    fs.end_transaction()
-    assert was_held_back and {it.name for it in (source / "out").iterdir()} == {"outer", "inner"}
+        write("first")
+        in_thread(a_start_as_a_block, fs, write)
 
 
-def test_a_transaction_that_is_started_again_delivers_the_second_try(
-    fs: CountdownFileSystem, writer: str, source: Path
+def overlapping_tasks(fs: Any, write: Write) -> None:
+    async def other() -> None:
+        with suppress(ValueError), fs.transaction:
+            write("second")
+
+    with fs.transaction:
+        write("first")
+        asyncio.run(other())
+
+
+def a_strangers_rollback(fs: Any, write: Write) -> None:
+    with fs.transaction:
+        write("frame")
+        with suppress(ValueError):
+            in_thread(fs.transaction.complete, False)
+
+
+def open_at_a_failure(fs: Any, write: Write) -> None:
+    with failing(fs):
+        file = in_thread(write.open, "open")
+    in_thread(file.close)
+
+
+def open_at_the_end(fs: Any, write: Write) -> None:
+    with suppress(ValueError), fs.transaction:
+        write("frame")
+        file = in_thread(write.open, "open")
+    in_thread(file.close)
+
+
+# A story; the files that it leaves; those on a local disk, if they differ; the files that
+# a warning or an error names, with `+` if their bytes are kept; and the error that ends it.
+STORIES = [
+    (in_a_worker, "frame log", None, "", ""),
+    (in_an_older_thread, "frame", None, "", ""),
+    (after_its_coroutine, "frame", None, "", ""),
+    (twice, "frame log", None, "", ""),
+    (not_inside_a_block, "frame", None, "failed", ""),
+    (by_a_rollback, "", None, "failed", ""),
+    (after_a_second_start, "frame", None, "failed", ""),
+    (by_a_wrapper, "frame", None, "failed", ""),
+    (a_start_as_a_block, "frame", None, "", ""),
+    (blocks_in_a_block, "outer inner", "inner", "failed", ""),
+    (a_block_in_a_failed_block, "", "inner", "inner", ""),
+    (a_block_after_a_start, "outer inner", "inner", "failed", ""),
+    (a_pool_across_two_starts, "frame log", None, "", ""),
+    (old_and_new_threads, "", None, "old+ new+ own", ""),
+    (a_callback, "", None, "failed+", ""),
+    (across_a_pools_tasks, "", None, "failed", ""),
+    (datasets, "whole", "failed whole", "failed+", ""),
+    (a_fork, "fork", "", "", ""),
+    (urls, "thread", "keyword thread", "plain keyword thread", ""),
+    (urls_in_a_task, "thread", "keyword thread", "plain keyword thread", ""),
+    (tasks, "url", "", "shared+ url", ""),
+    (overlapping_threads, "", "first frame", "first", "another thread or task"),
+    (overlapping_tasks, "first", "second", "", ""),
+    (a_strangers_rollback, "frame", "", "", ""),
+    (open_at_a_failure, "", None, "open open+", "did not deliver"),
+    (open_at_the_end, "", "frame open", "frame open open+", "did not deliver"),
+]
+
+
+@pytest.fixture(autouse=True)
+def own_temporary_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+
+
+@pytest.mark.parametrize("row", STORIES, ids=lambda row: row[0].__name__)
+def test_a_transaction_beside_that_of_a_local_disk(
+    fs: CountdownFileSystem, writer: str, source: Path, tmp_path: Path, row: Any
 ) -> None:
-    fs.start_transaction()
-    fs.pipe_file(f"{writer}/out/abandoned", b"x")
-    with pytest.warns(UserWarning, match="never ended"):
-        fs.start_transaction()
-    fs.pipe_file(f"{writer}/out/retried", b"x")
-    fs.end_transaction()
-    fs.pipe_file(f"{writer}/out/later", b"x")
-    assert {it.name for it in (source / "out").iterdir()} == {"retried", "later"}
+    story, files, local_files, named, error = row
+    write, raised = Write(fs, f"{writer}/out", source / "out"), ""
+    with warnings.catch_warnings(record=True) as warned:
+        warnings.simplefilter("always")
+        try:
+            story(fs, write)
+        except ValueError as refusal:
+            raised = str(refusal)
+    write("later")
+    assert write.arrived() == {*files.split(), "later"}
+    assert error in raised and bool(error) == bool(raised)
+    told = " ".join([raised, *(str(it.message) for it in warned)])
+    found = re.findall(r"/out/(\w+)([^']*)'(?: \(kept in (.*?)\))?", told)
+    assert {name + "+" * bool(kept) for name, _, kept in found} == set(named.split())
+    for name, below, kept in found:
+        assert not kept or Path(kept).read_bytes().endswith(b"PAR1" if below else name.encode())
+
+    (folder := tmp_path / "local").mkdir()
+    local = Write(fsspec.filesystem("file"), str(folder), folder)
+    # Some releases of fsspec raise this at a second end.
+    with suppress(AttributeError):
+        story(local.fs, local)
+    local.fs.clear_instance_cache()
+    assert local.arrived() == set((files if local_files is None else local_files).split())
 
 
-def test_a_block_leaves_no_start_open(fs: CountdownFileSystem, writer: str, source: Path) -> None:
-    with fs.start_transaction():
-        fs.pipe_file(f"{writer}/out/first", b"x")
-    with pytest.warns(UserWarning, match="never ended"), fs.transaction:
-        fs.pipe_file(f"{writer}/out/second", b"x")
-        fs.start_transaction()
-        fs.pipe_file(f"{writer}/out/unended", b"x")
-    fs.pipe_file(f"{writer}/out/later", b"x")
-    assert names_in(source / "out") == {"first", "second", "later"}
-
-
-def test_a_failed_transaction_undoes_its_coroutines_writes_and_no_others(
-    fs: CountdownFileSystem, writer: str, source: Path
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers-url-escapes-a-transaction")
+@pytest.mark.filterwarnings("ignore:a transaction was cancelled")
+@pytest.mark.parametrize("story", [urls, tasks])
+def test_a_transaction_holds_what_its_workers_write_by_url(
+    fs: CountdownFileSystem, writer: str, source: Path, story: Any
 ) -> None:
-    async def write(name: str) -> None:
-        fs.pipe_file(f"{writer}/out/{name}", b"x")
-
-    async def fail(started: asyncio.Event, written: asyncio.Event) -> None:
-        with pytest.raises(KeyError), fs.transaction:
-            await asyncio.create_task(write("child"))
-            started.set()
-            await written.wait()
-            raise KeyError
-
-    async def both() -> None:
-        started, written = asyncio.Event(), asyncio.Event()
-        failing = asyncio.create_task(fail(started, written))
-        await started.wait()
-        await write("plain")
-        with fs.transaction:
-            await write("held")
-        written.set()
-        await failing
-
-    asyncio.run(both())
-    assert {it.name for it in (source / "out").iterdir()} == {"plain", "held"}
+    story(fs, write := Write(fs, f"{writer}/out", source / "out"))
+    assert not write.arrived()
 
 
+def test_a_refused_delivery_names_and_keeps_the_rest(fs: CountdownFileSystem, writer: str) -> None:
+    told = r"plate' \(kept in .*last' \(kept in "
+    with pytest.warns(match=told), pytest.raises(ValueError, match="is taken"), fs.transaction:
+        for name in "plate", "last":
+            in_thread(fs.pipe_file, f"{writer}/{name}", b"x")
+
+
+def test_no_later_thread_or_task_gets_anothers_object(fs: CountdownFileSystem) -> None:
+    async def make() -> CountdownFileSystem:
+        return CountdownFileSystem()
+
+    made = [it for _ in range(5) for it in (in_thread(CountdownFileSystem), asyncio.run(make()))]
+    assert len({id(it) for it in [fs, *made]}) == 11 and CountdownFileSystem() is fs
+
+
+@pytest.mark.filterwarnings("ignore:a transaction was cancelled")
 def test_an_exit_is_no_success_if_it_drops_a_transactions_files(
     fs: CountdownFileSystem, writer: str, source: Path
 ) -> None:
@@ -213,9 +397,9 @@ def test_a_block_may_commit_and_start_again(
         own.complete()
         own.start()
         fs.pipe_file(f"{writer}/out/second", b"x")
-        assert names_in(source / "out") == {"first"}
+        assert {it.name for it in source.glob("out/*")} == {"first"}
     fs.pipe_file(f"{writer}/out/later", b"x")
-    assert names_in(source / "out") == {"first", "second", "later"}
+    assert {it.name for it in source.glob("out/*")} == {"first", "second", "later"}
 
 
 def test_a_second_end_that_names_no_transaction_cancels_no_block_in_silence(

@@ -24,6 +24,7 @@ from countdown._device import Device, StrPath
 from countdown._errors import raise_unless_absent
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
+from countdown._instances import CachedByCaller
 from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
 from countdown._transaction import Transaction
@@ -42,7 +43,7 @@ def _in_one_version(method: Method) -> Method:
     return cast(Method, fixed)
 
 
-class CountdownFileSystem(AbstractFileSystem):
+class CountdownFileSystem(AbstractFileSystem, metaclass=CachedByCaller):
     """Reads ``countdown://CAP/path``, or under a write capability delivers files there.
 
     Only real absence makes ``exists`` false or a listing shorter. Every other refusal is raised.
@@ -55,6 +56,7 @@ class CountdownFileSystem(AbstractFileSystem):
     """
 
     protocol = "countdown"
+    _view_of: "CountdownFileSystem | None" = None
 
     def __init__(
         self, home: StrPath | None = None, binary: StrPath | None = None, **options: Any
@@ -327,8 +329,8 @@ class CountdownFileSystem(AbstractFileSystem):
 
     @property
     def transaction(self) -> Transaction:
-        """Holds back the files that the block and its workers write, until it ends."""
-        return Transaction(self._requests.device, self)
+        """Holds back the files that any thread opens through this object, until it ends."""
+        return Transaction(self._view_of or self)
 
     def start_transaction(self) -> Transaction:
         transaction = self.transaction

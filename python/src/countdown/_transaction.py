@@ -1,10 +1,6 @@
-"""A transaction holds back the files that its own code writes as its device, and no others.
+"""A transaction holds back the files that any thread opens through its filesystem object.
 
-That is the code that started it, and the coroutines, threads and tasks that it starts meanwhile.
-fsspec's belongs to a filesystem object. Other threads, coroutines and forked workers then share it
-unawares, and a write with a keyword escapes it, as that makes another object.
-
-Nothing shows for whom a compiled library's thread works. Only there does the object decide.
+That is fsspec's rule. Where fsspec would lose a file in silence, this raises or warns.
 """
 
 import atexit
@@ -12,45 +8,44 @@ import os
 import threading
 import warnings
 
+from countdown._caller import caller
 from countdown._closing import is_silent_exit
-from countdown._device import Device
-from countdown._threads import Inherited, is_a_librarys_thread
 from countdown._written_file import WritingFile
 
-# The starts that the running code is inside of, outermost first. They may have ended since.
-_STARTED: Inherited[tuple["Transaction", ...]] = Inherited(())
-# The open ones of all threads, but for those whose place a later start has taken.
-_OPEN: set["Transaction"] = set()
+# The transactions that take files, outermost first.
+_OPEN: list["Transaction"] = []
+_LOCK = threading.RLock()
 
 
 class Transaction:
-    """Delivers none of its files if one is still open. One inside another ends with that.
+    """Delivers none of its files if one is still open. One inside a block ends with that block.
 
     As in fsspec, any thread may end it, a second end does nothing, and it may be started again.
-    One that was never started stands for the caller's current transaction.
+    One that was never started stands for its filesystem's innermost transaction.
     """
 
-    def __init__(self, device: Device, filesystem: object) -> None:
-        self._device, self._filesystem = device, filesystem
+    def __init__(self, filesystem: object) -> None:
+        self._filesystem = filesystem
         self._files: list[WritingFile] = []
-        self._is_open, self._lock, self._pid = False, threading.Lock(), os.getpid()
-        self._starter: threading.Thread | None = None
-        self._outer: Transaction | None = None
+        # The paths that were written meanwhile, and that no transaction holds back.
+        self._missed: list[str] = []
+        self._starter: str | None = None
+        self._pid = os.getpid()
         # A `with` block is sure to end it. Any other start may be abandoned.
         self._blocks = 0
         self._had_start_inside = False
 
     def __enter__(self) -> "Transaction":
-        # `with fs.start_transaction()` is one start, not two.
-        if not self._is_open_for(self._device):
-            self._begin()
-        self._blocks += 1
+        with _LOCK:
+            # `with fs.start_transaction()` is one start, not two.
+            if self not in self._own_stack():
+                self._begin()
+            self._blocks += 1
         return self
 
     def __exit__(self, error_type: object, error: BaseException | None, _trace: object) -> None:
         if self._starter is None:
-            blocks = [it for it in _STARTED.get() if it._blocks and it._device == self._device]
-            if blocks:
+            if blocks := [it for it in self._stack() if it._blocks]:
                 blocks[-1].__exit__(error_type, error, _trace)
             else:
                 self.complete(commit=error_type is None)
@@ -58,125 +53,140 @@ class Transaction:
         self._blocks = max(self._blocks - 1, 0)
         if self._blocks and error_type is None:
             return
-        if (unended := self._loose_start()) and unended._outer is self:
-            unended._abandon()
-        had_files = self._has_files()
-        self.complete(commit=error_type is None)
+        stack, had_files = self._stack(), self._has_files()
+        try:
+            if self in stack[-2:-1] and not stack[-1]._blocks:
+                stack[-1]._abandon()
+        finally:
+            self.complete(commit=error_type is None)
         if had_files and is_silent_exit(error):
             raise ValueError("a transaction was open at the exit, so it was not delivered")
 
     def __del__(self) -> None:
-        self._abandon()
+        if self._has_files():
+            self._abandon()
 
     @property
     def files(self) -> list[WritingFile]:
-        return (self if self._starter else self._current() or self)._files
+        stack = self._stack()
+        return (stack[-1] if stack and self._starter is None else self)._files
 
     def hold(self, files: list[WritingFile]) -> bool:
-        """Gives the files to the caller's current transaction. False if it is in none."""
-        current = self._current()
-        return current is not None and current._take(files)
+        """Gives the files to the filesystem's innermost transaction. False if it has none."""
+        with _LOCK:
+            if stack := self._stack():
+                stack[-1]._files += files
+            else:
+                _note_missed(files)
+            return bool(stack)
 
     def start(self) -> None:
         """As in fsspec, this takes the place of an earlier start that has had no end."""
-        self._abandon()
-        if unended := self._loose_start():
-            _STARTED.set(tuple(it for it in _STARTED.get() if it is not unended))
-            _OPEN.discard(unended)
-        self._begin()
-        if self._outer:
-            self._outer._had_start_inside = True
+        with _LOCK:
+            self._own_stack()
+            self._abandon()
+            # Whoever has the earlier one may still end it. Otherwise it is abandoned on return.
+            earlier = self._stack()[-1:]
+            if earlier and not earlier[0]._blocks:
+                _OPEN.remove(earlier[0])
+            for outer in self._stack()[-1:]:
+                outer._had_start_inside = True
+            self._begin()
 
     def complete(self, commit: bool = True) -> None:
         if self._starter is None:
             if meant := self._meant():
                 meant.complete(commit)
             return
-        files = self._end()
-        if commit and files and self._outer and self._outer._take(files):
+        with _LOCK:
+            stack = self._stack()
+            outer = stack[: stack.index(self)] if self in stack else []
+            files, missed = self._end()
+            if commit and any(it._blocks for it in outer):
+                outer[-1]._files += files
+                return
+        if not commit:
+            self._drop(files, missed, "was cancelled")
             return
         try:
-            if commit:
-                for file in files:
-                    file.require_closed()
-                for file in files:
-                    file.commit()
-        finally:
             for file in files:
-                file.discard()
-
-    def _begin(self) -> None:
-        self._outer, self._starter = self._current(), threading.current_thread()
-        self._files, self._is_open, self._pid = [], True, os.getpid()
-        others = (it for it in _STARTED.get() if it._is_open and it is not self)
-        _STARTED.set((*others, self))
-        _OPEN.add(self)
-
-    def _take(self, files: list[WritingFile]) -> bool:
-        """False if it has ended, and so have all that it was inside of."""
-        with self._lock:
-            if self._is_open:
-                self._files += files
-                return True
-        return self._outer is not None and self._outer._take(files)
-
-    def _end(self) -> list[WritingFile]:
-        if not self._is_open_for(self._device):
-            return []
-        _OPEN.discard(self)
-        with self._lock:
-            files, self._files, self._is_open = self._files, [], False
-            return files
-
-    def _abandon(self) -> None:
-        if files := self._end():
+                file.require_closed()
             for file in files:
-                file.discard()
-            warnings.warn("a transaction never ended, so it was not delivered", stacklevel=1)
+                file.deliver()
+                _note_missed([file])
+        except BaseException:
+            self._drop(files, missed, "failed")
+            raise
 
-    def _is_open_for(self, device: Device) -> bool:
-        """A forked worker's copy is not open."""
-        return self._is_open and (self._device, self._pid) == (device, os.getpid())
+    def _stack(self) -> list["Transaction"]:
+        """The filesystem's open transactions, outermost first. They have one starter."""
+        return [it for it in list(_OPEN) if it._filesystem is self._filesystem]
 
-    def _has_files(self) -> bool:
-        return self._is_open_for(self._device) and bool(self._files)
-
-    def _current(self) -> "Transaction | None":
-        if is_a_librarys_thread():
-            return self._of_filesystem()
-        return next((it for it in reversed(_STARTED.get()) if it._is_open_for(self._device)), None)
-
-    def _of_filesystem(self) -> "Transaction | None":
-        own = [it for it in list(_OPEN) if it._filesystem is self._filesystem]
-        own = [it for it in own if it._is_open_for(self._device)]
-        innermost = set(own) - {it._outer for it in own}
-        if len(innermost) > 1:
+    def _own_stack(self) -> list["Transaction"]:
+        stack = self._stack()
+        if stack and stack[-1]._starter != caller():
             raise ValueError(
-                "this call may belong to several transactions; give each a filesystem object of "
-                "its own, with skip_instance_cache=True"
+                "another thread or task has a transaction open on this filesystem object; "
+                "give each an object of its own, with skip_instance_cache=True"
             )
-        return next(iter(innermost), None)
-
-    def _loose_start(self) -> "Transaction | None":
-        """The current transaction, if this thread started it with no block."""
-        current = self._current()
-        if current and not current._blocks and current._starter is threading.current_thread():
-            return current
-        return None
+        return stack
 
     def _meant(self) -> "Transaction | None":
         """The transaction that ``end_transaction`` or ``fs.transaction.complete`` ends."""
-        current = self._current()
-        if current is None:
-            others = self._of_filesystem()
-            return others if others and not others._blocks else None
-        if current and current._blocks and current._had_start_inside:
-            raise ValueError("the transaction that was started in this block has ended already")
-        return current
+        if not (stack := self._stack()):
+            return None
+        if stack[-1]._blocks:
+            self._own_stack()
+            if stack[-1]._had_start_inside:
+                raise ValueError("the transaction that was started in this block has ended already")
+        return stack[-1]
+
+    def _begin(self) -> None:
+        self._files, self._starter, self._pid = [], caller(), os.getpid()
+        _OPEN.append(self)
+
+    def _end(self) -> tuple[list[WritingFile], list[str]]:
+        with _LOCK:
+            if self in _OPEN:
+                _OPEN.remove(self)
+            ended, self._files, self._missed = (self._files, self._missed), [], []
+        return ended if self._pid == os.getpid() else ([], [])
+
+    def _abandon(self) -> None:
+        self._drop(*self._end(), "never ended")
+
+    def _drop(self, files: list[WritingFile], missed: list[str], why: str) -> None:
+        dropped = [name for file in files if (name := file.cancel(self._starter))]
+        lists = {"not delivered": dropped, "written outside it, and not undone": missed}
+        if told := [f"{what}: {', '.join(names)}" for what, names in lists.items() if names]:
+            warnings.warn("; ".join([f"a transaction {why}", *told]), stacklevel=1)
+
+    def _has_files(self) -> bool:
+        """A forked worker's copy has none."""
+        return self._pid == os.getpid() and bool(self._files)
+
+
+def callers_filesystems() -> list[object]:
+    """Those on which this thread or task has a transaction open, the latest first."""
+    return [it._filesystem for it in _OPEN[::-1] if it._starter == caller()]
+
+
+def _note_missed(files: list[WritingFile]) -> None:
+    for transaction in list(_OPEN):
+        transaction._missed += [repr(file.path) for file in files]
+
+
+def _forget_the_parents() -> None:
+    global _LOCK
+    _LOCK = threading.RLock()
+    _OPEN.clear()
+
+
+os.register_at_fork(after_in_child=_forget_the_parents)
 
 
 @atexit.register
 def _warn_of_open_transactions() -> None:
     """Their files stay, as a later exit handler may end them."""
-    if any(it._has_files() for it in list(_OPEN)):
-        warnings.warn("a transaction has not ended, so its files are not delivered", stacklevel=1)
+    if names := ", ".join(file.whereabouts() for it in list(_OPEN) for file in it._files):
+        warnings.warn(f"a transaction has not ended; not delivered: {names}", stacklevel=1)
