@@ -1,6 +1,6 @@
 # Frames that a small home has confirmed cannot be granted once their job has left
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/mirrors.md says that such a device stores the files of a `--path --wait`, a
 
 ## Fix
 
-None has been tried.
+The ledger records that a publisher has left its files to the mirrors. If that publisher has gone and no mirror has the whole version, the ledger no longer refuses some paths of it. `grant` asks the mirrors first, as it does after any lost source. A mirror that is off counts as lacking them.
+
+Reporting each awaited file to the ledger was not built: their number has no bound, and grantors would see names. A grant of the whole version is still refused. The refusal of lost paths in this state no longer names an earlier version, and a Rust program that calls `Client::grant` makes no such check.
 
 ## Test
 
-`scripts/known-bugs/operator/confirmed-frames-cannot-be-granted.py` is expected to fail.
+`frames_that_a_small_home_has_confirmed_are_granted_after_their_job_has_left_and_no_others` in `tests/cli/mirror_upkeep/limits.rs`.

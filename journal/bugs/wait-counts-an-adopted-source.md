@@ -1,6 +1,6 @@
 # `--wait` counts the publisher's own files if a mirror has adopted that folder
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,16 @@ docs/publishing.md allows the shared folder, and says to use `--wait` before del
 
 ## Fix
 
-None has been tried.
+The shared files themselves are no copy, whoever has adopted them. Once a mirror has confirmed some files, the wait asks whether it has adopted a folder. If so, the wait sends the marks of its own files, as `unshare` does. The mirror then confirms only files with other marks, or in its store. A file with no mark, as on sshfs, is taken for the original.
+
+| If the adopted file is the original | Verdict |
+|---|---|
+| The wait fails | Two users of one folder could never wait, though the mirror has room |
+| The mirror always stores it | A server that adopts what a workstation shares over NFS would copy the share into its home, though another mirror has it |
+| The mirror stores it if no other has a copy | Taken. It leaves as much room as [an unasked copy](../unasked-copies.md), and otherwise the wait exits 6 and says why |
+
+Only the last was built. Every wait costs one more question to one mirror. A whole `share --wait` whose only mirror has adopted that folder now has it copy the share, or fails. NFS was not run.
 
 ## Test
 
-`scripts/known-bugs/operator/wait-counts-an-adopted-source.py` is expected to fail.
+`tests/cli/mirror_upkeep/adopted_sources.rs`. Two of its tests are the ordinary work beside the rule: an adopted true copy, and a second mirror.

@@ -155,8 +155,12 @@ async fn publish(admin: &Context, owner: &Client, name: &Name, reel: &Path) -> R
     for number in 1..=SHAPE.peers {
         owner.appoint(name.clone(), format!("peer-{number}").parse()?, Scope::everything()).await?;
     }
-    let all =
-        Awaited::all_of(&library.catalog(id, version.root)?, version.root, Scope::everything())?;
+    let all = Awaited::all_of(
+        reel,
+        &library.catalog(id, version.root)?,
+        version.root,
+        Scope::everything(),
+    )?;
     mirror::wait(owner, name, &all, admin.out).await
 }
 

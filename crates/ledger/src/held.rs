@@ -33,7 +33,9 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let follows = edition.version.root == NEWEST;
         let root = if follows { self.shares[share].newest.root } else { edition.version.root };
-        if self.is_held(share, root, scope, effort)? {
+        if self.is_held(share, root, scope, effort)?
+            || self.may_be_confirmed(share, root, scope, effort)?
+        {
             return Ok(());
         }
         let (name, number) = (&self.shares[share].name, edition.number);
@@ -46,6 +48,40 @@ impl Ledger {
         Err(Refusal::Unavailable(format!(
             "no peer holds all of those paths in version {number} of `{name}`; {way_out}"
         )))
+    }
+
+    /// Whether a mirror may have these paths from the wait of a publisher that has gone. Mirrors report
+    /// only whole copies, so the issuer asks them: see [`Self::has_lost_a_source`].
+    fn may_be_confirmed(
+        &self,
+        share: ShareId,
+        root: Hash,
+        scope: &Scope,
+        effort: &Effort,
+    ) -> Result<bool, Refusal> {
+        let record = &self.shares[share];
+        if root == record.newest.root
+            && *scope != Scope::everything()
+            && self.is_left_unfinished(share)
+        {
+            for (peer, paths) in &record.appointments {
+                if paths.includes_within(scope, effort)? && self.serves(share, *peer) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the publisher has left its files to the mirrors and has gone, and none has a whole copy.
+    fn is_left_unfinished(&self, share: ShareId) -> bool {
+        let record = &self.shares[share];
+        !self.replays_format7()
+            && self.left_to_mirrors.contains(&share)
+            && !self.serves(share, record.publisher)
+            && self
+                .whole_copies(share, record.newest.root)
+                .all(|it| it.scope != Scope::everything())
     }
 
     /// The newest version, and a page of the earlier ones that a peer holds, newest first.
@@ -139,13 +175,19 @@ impl Ledger {
 
     /// For advice. A grant in doubt is left to its issuer, who can ask the peers.
     fn is_surely_held(&self, share: ShareId, root: Hash, scope: &Scope, effort: &Effort) -> bool {
-        let is_in_doubt = root == self.shares[share].newest.root && self.has_lost_a_source(share);
+        let is_in_doubt =
+            root == self.shares[share].newest.root && self.has_lost_an_earlier_source(share);
         self.is_held(share, root, scope, effort) == Ok(true) && !is_in_doubt
+    }
+
+    /// Whether files of the newest version may have gone with a peer that serves no more.
+    pub(crate) fn has_lost_a_source(&self, share: ShareId) -> bool {
+        self.is_left_unfinished(share) || self.has_lost_an_earlier_source(share)
     }
 
     /// Whether the publisher has only a part, and a peer that serves no more had a later version than the
     /// mirrors have completed.
-    pub(crate) fn has_lost_a_source(&self, share: ShareId) -> bool {
+    fn has_lost_an_earlier_source(&self, share: ShareId) -> bool {
         if !self.published_in_part.contains(&share) {
             return false;
         }

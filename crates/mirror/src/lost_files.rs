@@ -33,7 +33,8 @@ pub async fn require_not_lost(
             && !client.kept_versions(name.clone()).await?.iter().any(is_held)
             && publisher_lacks(client, share, scope, None).await
     } else {
-        share.publisher_has_part && is_rest_lost(client, share, scope).await?
+        (share.publisher_has_part || share.has_lost_a_source)
+            && is_rest_lost(client, share, scope).await?
     };
     if !is_lost {
         return Ok(());

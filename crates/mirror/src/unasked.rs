@@ -5,7 +5,7 @@ use countdown_content::Files;
 use countdown_model::Refusal;
 
 use crate::allowance::bytes_to_fetch;
-use crate::holding::{Holding, LocalShare};
+use crate::holding::Holding;
 use crate::local;
 
 /// What stays free, or 1% of the disk if that is less.
@@ -13,20 +13,32 @@ const KEPT_FREE_BYTES: u64 = 1 << 30;
 
 /// Refuses if `files` would take more than [`room`].
 pub(crate) fn require_room(holding: &Holding, files: &Files) -> Result<(), Refusal> {
-    let Holding { own, share: LocalShare { name, .. }, .. } = holding;
-    let place = own.store.ancestors().find(|it| it.exists()).unwrap_or(&own.store);
-    let disk = rustix::fs::statvfs(place).map_err(|error| local(error.into()))?;
-    let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
-    let wanted = bytes_to_fetch(&own.objects(), files);
-    // Some network disks give no size.
-    if size == 0 || wanted <= room(free, size) {
-        return Ok(());
-    }
+    let Some(wanted) = too_many_bytes(holding, files)? else { return Ok(()) };
+    let name = &holding.share.name;
     Err(Refusal::LocalFault(format!(
         "nobody has appointed it, and {wanted} more bytes would leave its home too little disk; \
          `countdown mirror adopt {name} FOLDER` there counts a folder that stays, `mirror add` has it \
          copy them anyway, and `mirror remove` ends its copy"
     )))
+}
+
+/// The same for files that the mirror serves from the very folder that an owner shares.
+pub(crate) fn require_room_apart(holding: &Holding, files: &Files) -> Result<(), Refusal> {
+    let Some(wanted) = too_many_bytes(holding, files)? else { return Ok(()) };
+    Err(Refusal::LocalFault(format!(
+        "it has adopted the shared files themselves, and a copy of {wanted} bytes would leave its home \
+         too little disk; keep the folder, or appoint another mirror"
+    )))
+}
+
+/// What `files` would take, if that is more than [`room`].
+fn too_many_bytes(Holding { own, .. }: &Holding, files: &Files) -> Result<Option<u64>, Refusal> {
+    let place = own.store.ancestors().find(|it| it.exists()).unwrap_or(&own.store);
+    let disk = rustix::fs::statvfs(place).map_err(|error| local(error.into()))?;
+    let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
+    let wanted = bytes_to_fetch(&own.objects(), files);
+    // Some network disks give no size.
+    Ok((size > 0 && wanted > room(free, size)).then_some(wanted))
 }
 
 /// The most that one version may add to a disk.

@@ -147,9 +147,10 @@ impl Replicator {
                 self.permits.note(share, asked, leave);
                 Ok(FromMirror::Permitted)
             }
-            Upkeep::HasFiles { is_past, fetches } if is_owner => {
+            Upkeep::HasFiles { is_past, fetches, is_apart } if is_owner => {
                 let share = self.local_share(&name, share);
-                match self.tell_which_are_lacking(connection, share, (is_past, fetches)).await? {}
+                let question = (is_past, fetches, is_apart);
+                self.tell_which_are_lacking(connection, share, question).await
             }
             Upkeep::HasPruned { asked } if is_owner => {
                 Ok(FromMirror::Checked(self.permits.has_pruned(share, asked)))

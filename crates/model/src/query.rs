@@ -321,7 +321,7 @@ pub struct ShareView {
     pub publisher_has_part: bool,
     /// See [`crate::command::Command::LeaveToMirrors`].
     pub is_left_to_mirrors: bool,
-    /// Whether files that the publisher lacks may have gone with a peer that was removed or dismissed.
+    /// Whether files of the newest version may have gone with a peer that was removed or dismissed.
     pub has_lost_a_source: bool,
     /// The number and paths of the latest version that it holds from its time as a mirror. That is a
     /// damaged one only if it has no other. Only owners and administrators are told.

@@ -33,12 +33,15 @@ pub enum Upkeep {
     /// For owners.
     MissingManifests,
     /// An owner that waits for files asks whether the mirror holds them. After each [`FromMirror::Lacks`]
-    /// it sends a frame with a list of [`AwaitedFile`]s, or hangs up.
+    /// it sends a frame with a list of [`AwaitedFile`]s, each with its [`Original`], or hangs up.
     HasFiles {
         /// Whether the mirror has completed or published a version that is no older than the files.
         is_past: bool,
         /// Whether to fetch those that it lacks first, as a publisher does not by itself.
         fetches: bool,
+        /// The mirror has confirmed these files, and is now asked for copies that are not their originals.
+        /// One that has adopted no folder answers [`FromMirror::Checked`] at once.
+        is_apart: bool,
     },
     /// An owner or a mirror asks which files were withdrawn from the share, if the peer holds the version
     /// with this root. After [`FromMirror::Stored`] the two change places.
@@ -65,12 +68,21 @@ pub struct AwaitedFile {
 }
 
 impl AwaitedFile {
-    /// The most that one takes in a frame.
-    pub const MAX_BYTES: usize = crate::limits::PATH_BYTES + 64;
+    /// The most that one takes in a frame, with its [`Original`].
+    pub const MAX_BYTES: usize = crate::limits::PATH_BYTES + 80;
 
     pub fn new(path: SharePath, size: u64, hash: Hash) -> Self {
         Self { path, size, hash }
     }
+}
+
+/// What the folder that an owner has shared has of an [`AwaitedFile`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Original {
+    Absent,
+    Marked(FileMark),
+    /// It has no mark, as on a mount that makes its times up. Any adopted file may be the original.
+    Unmarked,
 }
 
 /// A file that a version of a share has deleted.

@@ -84,7 +84,7 @@ async fn await_mirrors(
     owner: Arc<dyn Owner>,
     all: Vec<Vec<AwaitedFile>>,
 ) -> Result<Arc<Unmirrored>, Refusal> {
-    owner.await_mirrors(&store.share, all.concat()).await.map(Arc::new)
+    owner.await_mirrors(&store.share, &store.area.top, all.concat()).await.map(Arc::new)
 }
 
 /// The owner's reason may name paths and devices, so only its log has that.

@@ -53,10 +53,11 @@ pub trait Owner: Send + Sync + 'static {
     /// Waits until nothing else publishes `folder` or displaces its files. The turn ends with the publisher.
     async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal>;
 
-    /// Returns once the mirrors hold these published `files`, or cannot get some of them.
+    /// Returns once the mirrors hold these `files` of `folder`, or cannot get some of them.
     async fn await_mirrors(
         &self,
         share: &Name,
+        folder: &Path,
         files: Vec<AwaitedFile>,
     ) -> Result<Unmirrored, Refusal>;
 }

@@ -70,9 +70,10 @@ impl Owner for Deliveries {
     async fn await_mirrors(
         &self,
         share: &Name,
+        folder: &Path,
         files: Vec<AwaitedFile>,
     ) -> Result<Unmirrored, Refusal> {
-        find_unmirrored(&self.client, share, &Awaited::files(files), |_| ()).await
+        find_unmirrored(&self.client, share, &Awaited::files(folder, files), |_| ()).await
     }
 }
 

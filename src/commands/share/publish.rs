@@ -61,6 +61,7 @@ impl Share {
         let list = || {
             let scope = round.only.clone().unwrap_or_else(Scope::everything);
             Awaited::all_of(
+                &self.folder,
                 &library.unbound_catalog(&self.name, version.root)?,
                 version.root,
                 scope,

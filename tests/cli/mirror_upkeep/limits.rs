@@ -163,6 +163,32 @@ fn an_owner_with_a_small_home_confirms_no_file_by_the_folder_that_both_owners_sh
 }
 
 #[test]
+fn frames_that_a_small_home_has_confirmed_are_granted_after_their_job_has_left_and_no_others() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, job) = (cluster.admin(), cluster.device("peer-1"));
+    cluster.stop("admin");
+    let disk = Disk::mount_as(&cluster, "-t tmpfs -o size=8m small", "homes/admin/mirrors");
+    let mut server = Process::start(&mut disk.command("admin", "serve"));
+    cluster.share(&[("plate", 6 * MIB)]);
+    admin.ok("owners reel --add peer-1");
+    for (shot, wait) in [("lost", ""), ("kept", " --wait")] {
+        write(cluster.path(format!("job/{shot}/frame")), shot);
+        job.ok(&format!("share job --name reel --path {shot}{wait}"));
+    }
+    job.ok("leave");
+    let grant = |options| format!("grant reel --to agent-1 --reads 9{options}");
+    for options in [" --path kept", " --path kept --follow"] {
+        let cap = admin.ok(&grant(options));
+        assert_eq!(cluster.agent(1).ok(&format!("cat {cap} kept/frame")), "kept");
+    }
+    for options in [" --path lost", " --path kept --path lost", ""] {
+        assert!(admin.refused(6, &grant(options)).contains("no peer holds"));
+    }
+    assert!(server.stop());
+    admin.refused(6, &grant(" --path lost"));
+}
+
+#[test]
 fn a_sparse_twin_hides_no_file_from_the_limit() {
     let cluster = Cluster::with(1, 0);
     write(cluster.path("reel/a"), vec![0; 8 * MIB]);

@@ -1,5 +1,6 @@
 //! What a mirror does to keep its copies whole, and what it says of them.
 
+mod adopted_sources;
 mod carrying_on;
 mod earlier_versions;
 mod farms;

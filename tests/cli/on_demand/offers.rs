@@ -144,7 +144,7 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
         Upkeep::Verify,
         Upkeep::MissingManifests,
         Upkeep::LaterWork,
-        Upkeep::HasFiles { is_past: true, fetches: true },
+        Upkeep::HasFiles { is_past: true, fetches: true, is_apart: false },
     ] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();

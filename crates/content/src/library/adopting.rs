@@ -196,9 +196,9 @@ impl Mirrored<'_> {
 }
 
 /// A file on disk that may have the bytes of `entry`.
-struct Candidate {
+pub(super) struct Candidate {
     site: Arc<Site>,
-    item: Item,
+    pub item: Item,
     entry: FileEntry,
 }
 
@@ -208,7 +208,8 @@ fn threads_for(files: &[&(SharePath, FileEntry)]) -> usize {
     if work < 8 { work as usize } else { 0 }
 }
 
-fn in_folder(
+/// `lacking` is sorted.
+pub(super) fn in_folder(
     folder: &Path,
     lacking: &[&(SharePath, FileEntry)],
 ) -> Result<Vec<Candidate>, LibraryError> {

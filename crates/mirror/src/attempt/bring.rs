@@ -50,8 +50,9 @@ impl Attempt<'_> {
         stored.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
     }
 
-    /// Brings just those of `files` that the newest version has, and reports nothing.
-    pub async fn bring_files(&self, mut files: Files) -> Result<(), Refusal> {
+    /// Brings just those of `files` that the newest version has, and reports nothing. If the copy
+    /// `is_apart`, it goes into the store even where an adopted folder has the file.
+    pub async fn bring_files(&self, mut files: Files, is_apart: bool) -> Result<(), Refusal> {
         let newest = self.appointment.newest;
         self.replicator.record_share(&self.share.name).await?;
         let gather = move |it: &Holding| {
@@ -62,7 +63,12 @@ impl Attempt<'_> {
                 let entry = version.kind_of(&path)?.and_then(|it| it.file());
                 lacking.extend(entry.filter(|it| it.hash == wanted.hash).map(|it| (path, it)));
             }
-            it.gather(&mut lacking).map(|()| lacking)
+            let ready = if is_apart {
+                unasked::require_room_apart(it, &lacking)
+            } else {
+                it.gather(&mut lacking)
+            };
+            ready.map(|()| lacking)
         };
         let lacking = self.work(gather).await?;
         let stored = if lacking.is_empty() { Ok(()) } else { self.store(newest, lacking).await };

@@ -1,5 +1,7 @@
 //! What a mirror confirms to an owner that waits.
 
+use countdown_model::upkeep::Original;
+
 use super::*;
 use crate::awaited::unconfirmed;
 use crate::store::Store;
@@ -7,7 +9,7 @@ use crate::store::Store;
 impl Mirror {
     fn confirms(&self, path: &str, text: &str, is_past: bool) -> bool {
         let files = vec![(path.parse().unwrap(), entry(text))];
-        unconfirmed(&self.open(), &files, is_past).unwrap().is_empty()
+        unconfirmed(&self.open(), &files, &[Original::Absent], is_past).unwrap().is_empty()
     }
 
     fn borrows(&self, root: Hash) -> countdown_content::Files {

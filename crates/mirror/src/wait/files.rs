@@ -2,9 +2,11 @@
 //!
 //! Every mirror that an owner has appointed to a file's path must hold the file, whoever has published
 //! since. A file with no such mirror needs one of the devices that keep a copy because they have
-//! published. The device that waits is the source, and never counts.
+//! published. The device that waits is the source, and never counts. Nor do the files in its folder,
+//! though a mirror has adopted them: that mirror stores them, unless another has a copy.
 
 use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
 use countdown_content::{Catalog, LibraryError};
@@ -16,13 +18,17 @@ use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
+use super::copies::Copies;
 use super::reports::Reports;
 use super::{nudge, summarize};
 use crate::awaited::ask_which_are_lacking;
 use crate::tended::FIRST_RETRY;
 
 /// Files that have been published. The wait keeps its own list, as a prune may take their version.
+#[derive(Default)]
 pub struct Awaited {
+    /// The folder that they were shared from.
+    folder: PathBuf,
     files: Vec<AwaitedFile>,
     /// The root of a version, and the paths in which it has just these files.
     all_of: Option<(Hash, Scope)>,
@@ -30,14 +36,19 @@ pub struct Awaited {
 
 impl Awaited {
     /// Just these.
-    pub fn files(files: Vec<AwaitedFile>) -> Self {
-        Self { files, all_of: None }
+    pub fn files(folder: &Path, files: Vec<AwaitedFile>) -> Self {
+        Self { folder: folder.into(), files, all_of: None }
     }
 
     /// All that the `version` with this `root` has in `scope`. It waits for the disk.
-    pub fn all_of(version: &Catalog, root: Hash, scope: Scope) -> Result<Self, LibraryError> {
+    pub fn all_of(
+        folder: &Path,
+        version: &Catalog,
+        root: Hash,
+        scope: Scope,
+    ) -> Result<Self, LibraryError> {
         let files = version.files(&scope, |path, it| AwaitedFile::new(path, it.size, it.hash))?;
-        Ok(Self { files, all_of: Some((root, scope)) })
+        Ok(Self { folder: folder.into(), files, all_of: Some((root, scope)) })
     }
 
     /// The version's root, if all of it is awaited.
@@ -79,32 +90,36 @@ pub async fn find_unmirrored(
     let others = reports.select(|it| it.peer != myself.name);
     let (appointed, unawaited): (Vec<_>, Vec<_>) =
         others.iter().partition(|it| it.is_deliberate && awaited.concerns(it));
-    let mut rest = Vec::from_iter(&awaited.files);
+    let rest = Vec::from_iter(&awaited.files);
     let waits = join_all(appointed.iter().map(|it| confirm(&reports, it, awaited, &rest)));
     let parts = join_all(unawaited.iter().map(|it| confirm_asked_part(&reports, it, &rest)));
     let waits = join(waits, parts).map(|(ends, more)| ends.into_iter().chain(more));
     let nudges = join_all(unawaited.iter().map(|it| nudge(client, it)));
     let (ends, _) = tokio::join!(reports.follow(&progress, waits), nudges);
     let (mut faults, mut unmirrored) = (Vec::new(), HashSet::new());
-    for End { scope, lacking, fault } in ends? {
-        rest.retain(|file| scope.as_ref().is_none_or(|it| !it.covers(&file.path)));
-        unmirrored.extend(lacking.into_iter().cloned());
-        faults.extend(fault);
+    let mut copies = Copies::new(&reports, &awaited.folder, rest);
+    for (mirror, end) in appointed.iter().chain(&unawaited).zip(ends?) {
+        reports.follow(&progress, copies.count(mirror, end.held())).await?;
+        // Those that it lacks have failed, whoever else has them.
+        copies.rest.retain(end.is_not_lacking());
+        unmirrored.extend(end.lacking.into_iter().cloned());
+        faults.extend(end.fault);
     }
     let failed = summarize(share, std::mem::take(&mut faults)).err();
 
-    let (asked, mut waits) = (rest.clone(), FuturesUnordered::new());
+    let (asked, mut waits) = (copies.rest.clone(), FuturesUnordered::new());
     let stand_ins = unawaited.iter().filter(|it| !it.is_deliberate);
-    waits.extend(stand_ins.map(|it| confirm(&reports, it, awaited, &asked)));
-    while !rest.is_empty()
-        && let Some(End { scope, lacking, fault }) = reports.follow(&progress, waits.next()).await?
+    waits.extend(
+        stand_ins.map(|it| confirm(&reports, it, awaited, &asked).map(move |end| (it, end))),
+    );
+    while !copies.rest.is_empty()
+        && let Some((mirror, end)) = reports.follow(&progress, waits.next()).await?
     {
-        let lacking = HashSet::<_>::from_iter(lacking);
-        rest.retain(|it| {
-            lacking.contains(it) || scope.as_ref().is_none_or(|held| !held.covers(&it.path))
-        });
-        faults.extend(fault);
+        reports.follow(&progress, copies.count(mirror, end.held())).await?;
+        faults.extend(end.fault);
     }
+    faults.extend(reports.follow(&progress, copies.have_adopters_store()).await?);
+    let rest = copies.rest;
     let has_no_mirror = |first: &&AwaitedFile| {
         summarize(share, faults).err().unwrap_or(Refusal::Unavailable(format!(
             "the version is published, but no mirror copies `{}`, so keep its folder; appoint one with \
@@ -124,6 +139,20 @@ struct End<'a> {
     scope: Option<Scope>,
     lacking: Vec<&'a AwaitedFile>,
     fault: Option<String>,
+}
+
+impl End<'_> {
+    fn is_not_lacking(&self) -> impl Fn(&&AwaitedFile) -> bool {
+        let lacking = HashSet::<&AwaitedFile>::from_iter(self.lacking.iter().copied());
+        move |file| !lacking.contains(file)
+    }
+
+    fn held(&self) -> impl Fn(&&AwaitedFile) -> bool {
+        let is_not_lacking = self.is_not_lacking();
+        move |file| {
+            self.scope.as_ref().is_some_and(|it| it.covers(&file.path)) && is_not_lacking(file)
+        }
+    }
 }
 
 /// Waits until one mirror, which was as `first` when the wait began, holds the `files` in its paths.
@@ -151,7 +180,7 @@ async fn confirm_asked_part<'a>(
     if files.is_empty() {
         return End::default();
     }
-    let end = confirm(reports, first, &Awaited::files(Vec::new()), &files).await;
+    let end = confirm(reports, first, &Awaited::default(), &files).await;
     End { scope: end.scope.and(Some(part.clone())), ..end }
 }
 
@@ -183,9 +212,10 @@ async fn follow<'a>(
             let may_be_short = !mirror.is_publisher && !mirror.is_deliberate && !is_whole;
             let (client, fetches) = (reports.client, mirror.is_publisher || may_be_short);
             let mut asked =
-                ask_which_are_lacking(client, &mirror, (is_past, fetches), lacking).await;
+                ask_which_are_lacking(client, &mirror, (is_past, fetches), None, lacking).await;
             if may_be_short && asked.is_err() {
-                asked = ask_which_are_lacking(client, &mirror, (is_past, false), lacking).await;
+                asked =
+                    ask_which_are_lacking(client, &mirror, (is_past, false), None, lacking).await;
             }
             let replaced = "has not confirmed these files, which a newer version may have replaced";
             match asked {

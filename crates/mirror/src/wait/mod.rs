@@ -1,5 +1,6 @@
 //! The owner's side: prompting mirrors, and waiting until they report their copies.
 
+mod copies;
 mod files;
 mod nudging;
 mod reports;

@@ -1,0 +1,58 @@
+//! A mirror may have adopted the very folder that an owner shares. Its files are then no second copy.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use countdown_host::mounts::Fronts;
+use countdown_model::SharePath;
+use countdown_model::upkeep::Original;
+
+use super::adopting::in_folder;
+use super::copy::{FileCopy, is_gone};
+use super::disk::Tree;
+use super::lacking::{Files, Mirrored};
+use super::marks;
+
+/// What the shared `folder` has of each of `files`. It waits for the disk.
+pub fn originals_in(folder: &Path, files: &Files) -> Vec<Original> {
+    let mut sorted = Vec::from_iter(files);
+    sorted.sort_by_key(|it| &it.0);
+    let (tree, found) =
+        match (folder.canonicalize().and_then(|it| Tree::open(&it)), in_folder(folder, &sorted)) {
+            (Ok(tree), Ok(found)) => (tree, found),
+            (Err(error), _) if is_gone(&error) => return vec![Original::Absent; files.len()],
+            _ => return vec![Original::Unmarked; files.len()],
+        };
+    let fronts = Fronts::read();
+    let marked = HashMap::<_, _>::from_iter(found.iter().map(|it| {
+        let mark = tree.entry(it.item.on_disk()).ok().and_then(|it| marks::of_file(&it, &fronts));
+        (&it.item.path, mark.map_or(Original::Unmarked, Original::Marked))
+    }));
+    files.iter().map(|(path, _)| marked.get(path).copied().unwrap_or(Original::Absent)).collect()
+}
+
+impl Mirrored<'_> {
+    pub fn has_adopted(&self) -> bool {
+        !self.adopted.is_empty()
+    }
+
+    /// For each of `files`, whether its copy lies in an adopted folder, and may be its original.
+    pub fn may_be_originals(&self, files: &Files, originals: &[Original]) -> Vec<bool> {
+        let fronts = std::cell::LazyCell::new(Fronts::read);
+        let may_be = |original: Original, path: &SharePath, copy: &FileCopy| match original {
+            Original::Absent => false,
+            Original::Unmarked => true,
+            Original::Marked(mark) => copy
+                .open(path)
+                .is_ok_and(|it| marks::of_file(&it, &fronts).is_none_or(|own| own == mark)),
+        };
+        let judged = files.iter().zip(originals).map(|((path, entry), original)| {
+            let copy = self.share_dir.inventory.get(*entry);
+            let adopted = copy.filter(|it| !it.is_within(&self.store, &[]));
+            // The inventory names only one of several equal files.
+            let own = adopted.as_ref().and_then(FileCopy::at_own_path);
+            adopted.iter().chain(&own).any(|it| may_be(*original, path, it))
+        });
+        judged.collect()
+    }
+}
