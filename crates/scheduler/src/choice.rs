@@ -17,7 +17,8 @@ use crate::timing::{
 };
 
 /// This many peers that cannot get units speak for the rest. When the grantors are slow every peer
-/// looks bad, and each one tried is another line in the ledger to slow them.
+/// looks bad, and each one tried is another line in the ledger to slow them. So do this many mirrors
+/// with no source, as each one tried begins a fetch.
 const WITNESSES: usize = 3;
 /// How many of the homes a folder prefers. With all of them, mirrors would fetch twice the bytes.
 const PREFERRED: usize = 2;
@@ -107,7 +108,8 @@ impl<'a, R> Choice<'a, R> {
         // A further on-demand mirror would only ask the same full copies, and fetch the bytes again.
         let mut copies = self.candidates().take_while(|_| self.read.is_unsourced);
         let copy = copies.find(|it| it.role == Role::Copy && self.is_usable(it));
-        let first = copy.or_else(|| self.candidates().find(|it| self.is_usable(it)));
+        let source = copy.or_else(|| self.publisher_past_mirrors());
+        let first = source.or_else(|| self.candidates().find(|it| self.is_usable(it)));
         let now = self.now;
         let grantors_work = self.pool.grantors_seen_at >= self.doubted_since;
         let mut probes = (self.silent + self.unable).min(MAX_PROBED);
@@ -117,6 +119,10 @@ impl<'a, R> Choice<'a, R> {
                 Standing::Ready if !self.is_vouched(it.peer) && grantors_work && probes > 0 => {
                     probes -= 1;
                     self.pool.probe(it.peer, now, now);
+                }
+                // It is only being spared, and whoever waits must hear soon if it is silent too.
+                Standing::Ready if self.read.is_unsourced && it.role == Role::Publisher => {
+                    self.keep_probing(it.peer, RETRY)
                 }
                 // An election makes all peers unable for a moment.
                 Standing::Avoided(Fault::Unable, _) if first.is_none() => {
@@ -131,6 +137,18 @@ impl<'a, R> Choice<'a, R> {
             self.candidates().for_each(|it| self.pool.revive(it.peer, false, now));
         }
         first
+    }
+
+    /// The publisher, once enough mirrors have said that they have no source. It may decline a long read.
+    fn publisher_past_mirrors(&self) -> Option<&'a Candidate> {
+        let Read { is_unsourced, failed, wanted, .. } = self.read;
+        let witnesses = failed.iter().filter(|(_, retry_at)| retry_at.is_some()).count();
+        (*is_unsourced && witnesses >= WITNESSES).then_some(())?;
+        self.candidates().find(|it| {
+            it.role == Role::Publisher
+                && self.is_usable(it)
+                && (!wanted.is_long || self.is_optional_at(it.peer))
+        })
     }
 
     /// Each silent peer would take its own time to find out, so as many are dialed as have failed.

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_client::Client;
-use countdown_content::{MemorySource, Source, Unserved, Wait};
+use countdown_content::{MemorySource, Need, PieceCache, Source, Unserved, Wait};
+use countdown_model::command::Issue;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, Scope, SharePath};
+use countdown_on_demand::OnDemand;
 use countdown_wire::Group;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -164,16 +166,12 @@ fn a_miss_at_a_mirror_that_is_cut_off_from_the_publisher_is_served_within_900_ms
     time_misses(1);
 }
 
-/// An open bug: see `journal/bugs/cut-off-mirrors-hold-a-miss-together.md`.
 #[test]
-#[should_panic = "a miss is late"]
 fn three_cut_off_mirrors_hold_a_miss_no_longer_than_one() {
     time_misses(3);
 }
 
-/// The same open bug.
 #[test]
-#[should_panic = "a refusal is late"]
 fn three_cut_off_mirrors_hold_a_refusal_no_longer_than_one() {
     time_refusals(3);
 }
@@ -212,6 +210,55 @@ fn time_refusals(mirrors: usize) {
             assert!(is_told, "seed {seed}: {read:?}");
             assert!(took < Duration::from_secs(4), "a refusal is late with seed {seed}: {took:?}");
         }
+    }
+}
+
+/// One of two mirrors loses the publisher, and its own copy of a file then never ends. Gives what
+/// becomes of a miss of that file there.
+async fn miss_beside_a_stuck_copy(
+    holders: Arc<Holders>,
+    mirror: usize,
+) -> Result<(Result<(), Refusal>, Duration), Refusal> {
+    let (Holders { net, cast, admin, .. }, path) = (&*holders, SharePath::canonical("plate")?);
+    publish(&holders, (path.clone(), vec![7; 10].into()), 2).await?;
+    let (publisher, mirror) = (cast.peers[0], cast.peers[mirror]);
+    let cap = holders.grant_as(0, 100, false).await?;
+    let terms = holders.client_of(cap).capability(cap).terms().await?;
+    let client = Client::new(Group::new(net.port(mirror), admin.group().roster()));
+    let cache = OnDemand::new(cast.source.clone(), PieceCache::in_memory(1 << 20), client.clone());
+    cache.refresh().await?;
+    let issue = Issue { to: vec![name(mirror)], reads: 9, scope: None, leaves: None };
+    let own = client.capability(admin.grant(share(), issue).await?[0]);
+    cuts(publisher, &[mirror]).for_each(|cut| net.begin(cut));
+
+    let read =
+        Operation::Read { path: path.clone(), offset: 0, length: 1 << 20, known_entry: false };
+    let copy = cache.beside_copy((terms.share, terms.root), 10, true);
+    let stuck = async {
+        own.read_from(&net.endpoint(publisher), &path, 0, 10).await.ok();
+        std::future::pending().await
+    };
+    let (began, need) = (Instant::now(), Need { is_last_try: false, insists: false });
+    tokio::select! {
+        biased;
+        _ = copy.read(&read, Box::pin(stuck)) => unreachable!(),
+        missed = cache.fetch(cap, terms, read.clone(), need) => Ok((missed.map(drop), began.elapsed())),
+    }
+}
+
+/// The mirror that fetches for both has no other source, and says so.
+#[test]
+fn a_miss_does_not_wait_for_a_mirrors_own_copy_once_that_has_lost_the_publisher() {
+    let play = |mirror| {
+        studios().map(move |(seed, (mut world, holders, _))| {
+            let miss = async move { Ok(miss_beside_a_stuck_copy(holders, mirror).await) };
+            let (missed, took) = world.perform("the miss", miss).unwrap().unwrap();
+            assert!(took < Duration::from_millis(900), "seed {seed}: {missed:?} after {took:?}");
+            missed
+        })
+    };
+    for ends in play(1).zip(play(2)) {
+        assert!(ends.0.is_ok() || ends.1.is_ok(), "neither fetched through the other: {ends:?}");
     }
 }
 

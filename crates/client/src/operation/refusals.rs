@@ -61,6 +61,8 @@ impl Errand<'_> {
                 self.capability.route_cache().refresh(&self.route.table, false, now);
                 refusal
             }
+            // The mirror waits for what its source will not give. With several such, one would always be due again.
+            Refusal::NoPeer if self.publishers_word().is_some_and(is_final_for_mirrors) => refusal,
             _ if is_passing(&refusal) => {
                 self.record(peer, refusal, now);
                 return Ok(());
@@ -217,11 +219,8 @@ impl Errand<'_> {
         // Among equals the newest counts.
         let heard = self.refusals.iter().rev().map(|refused| &refused.refusal);
         // A mirror's "no source" leaves no hope once the source has said that the bytes are gone.
-        let is_gone = self.losses == 0
-            && self.route.candidates.iter().any(|it| {
-                let word = self.refusal_by(it.peer).map(|it| &it.refusal);
-                it.role == Role::Publisher && matches!(word, Some(Refusal::Replaced(_)))
-            });
+        let is_gone =
+            self.losses == 0 && matches!(self.publishers_word(), Some(Refusal::Replaced(_)));
         let heard = heard.filter(|it| !is_gone || **it != Refusal::NoPeer);
         let best = heard.chain(unheard).min_by_key(|refusal| match refusal {
             // Whoever goes on to list or follow it gets a proof, and absence has none.
@@ -257,9 +256,20 @@ impl Errand<'_> {
         self.refusals.iter().find(|refused| refused.peer == peer)
     }
 
+    fn publishers_word(&self) -> Option<&Refusal> {
+        let publisher = self.route.candidates.iter().find(|it| it.role == Role::Publisher)?;
+        Some(&self.refusal_by(publisher.peer)?.refusal)
+    }
+
     fn unheard(&self) -> impl Iterator<Item = PeerId> {
         self.route.peers().filter(|peer| self.refusal_by(*peer).is_none())
     }
+}
+
+/// Whether this `word` of the publisher's outranks a mirror's lack of a source.
+fn is_final_for_mirrors(word: &Refusal) -> bool {
+    use Refusal::{IsFolder, IsLink, NoSuchPath, Replaced, Unreadable};
+    matches!(word, Replaced(_) | Unreadable(_) | NoSuchPath(_) | IsFolder(..) | IsLink(_))
 }
 
 /// Whether another copy could answer otherwise.

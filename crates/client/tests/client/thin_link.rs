@@ -63,6 +63,55 @@ async fn a_frozen_mirror_is_left_after_a_second_if_it_was_fetching_and_at_once_i
     }
 }
 
+/// So many on-demand mirrors that have no source, 20 ms away, and last the publisher.
+fn behind_cut_off_mirrors(mirrors: usize, size: u64) -> World {
+    let world = World::new(mirrors + 1, &[("f", size)]);
+    for mirror in 0..mirrors {
+        world.state().peers[mirror].role = Some(Role::OnDemand);
+        world.state().peers[mirror].distance = Duration::from_millis(20);
+        world.set(mirror, Mood::Refusing(Refusal::NoPeer));
+    }
+    world.state().peers[mirrors].role = Some(Role::Publisher);
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_mirrors_with_no_source_speak_for_the_rest() {
+    for size in [10, MIB] {
+        let world = behind_cut_off_mirrors(30, size);
+        assert!(world.capability().read(&path("f"), 0, size).await.unwrap() == contents(size));
+        assert_eq!(world.state().peers.iter().filter(|it| !it.requests.is_empty()).count(), 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publisher_with_no_room_leaves_a_long_read_to_the_mirrors_that_have_a_source() {
+    for well in [0..10, 10..20, 20..30] {
+        let world = behind_cut_off_mirrors(30, MIB);
+        world.state().peers[30].has_no_room = true;
+        let mend = async {
+            while world.state().peers[30].dials == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_millis(300)).await;
+            well.for_each(|mirror| world.set(mirror, Mood::Well));
+        };
+        let (capability, file) = (world.capability(), path("f"));
+        tokio::join!(capability.read(&file, 0, MIB), mend).0.unwrap();
+        assert_eq!(world.state().peers[30].served, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn mirrors_with_no_source_are_not_asked_in_circles_once_the_publisher_has_refused() {
+    for word in [Refusal::Replaced, Refusal::Unreadable, Refusal::NoSuchPath] {
+        let (world, began) = (behind_cut_off_mirrors(6, 10), Instant::now());
+        world.set(6, Mood::Refusing(word(path("g"))));
+        assert_eq!(world.capability().read(&path("g"), 0, 9).await, Err(word(path("g"))));
+        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    }
+}
+
 /// How many milliseconds a long read takes, with an on-demand mirror in `mood` and the publisher.
 async fn read_behind_a_mirror(mood: Mood, publisher_has_room: bool) -> u128 {
     let world = World::new(2, &[("f", MIB)]);

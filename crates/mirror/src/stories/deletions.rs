@@ -40,3 +40,14 @@ fn a_file_outside_a_mirrors_paths_goes_only_if_the_copy_that_was_found_has_it() 
     mirror.forget("a", &[], Leave::LastCopy);
     assert_eq!(mirror.objects(), "a");
 }
+
+#[test]
+fn a_narrowed_mirror_refuses_its_former_paths_once_it_has_pruned() {
+    let mirror = Mirror::new();
+    let wide = mirror.complete(&[("kept/f", "one"), ("former/f", "two")]);
+    let narrow = mirror.hear_of(&[("kept/f", "one"), ("former/f", "two"), ("other", "three")]);
+    assert_eq!(mirror.read(narrow, "other"), None);
+    mirror.forget("kept", &[wide], Leave::Elsewhere(narrow));
+    assert_eq!(mirror.read(narrow, "kept/f").unwrap(), "one");
+    assert_eq!(mirror.read(narrow, "former/f"), None);
+}
