@@ -14,6 +14,16 @@ On 214 machines at the target's rate, 72% were late in the first 10 s, and 7% in
 A read of 1 KiB that misses costs a fetch of 64 KiB, at two peers. Those two cores managed about 1,200 fetches a second, and the jobs need some 30,000.
 Their profile is flat: 36% for packets, 21% in the kernel, 4% hashing, 5% TLS, and no part of our own code above 1%.
 
+The script's scenario was traced on eight idle cores, twice for each row, with 11,364 reads after the third second.
+
+| Servers | Late | Longest stall |
+|---|---|---|
+| Cold mirrors at a twentieth of their speed | 10 and 37 | 474 and 423 ms |
+| Six full copies at that speed | None | 84 and 98 ms |
+| Cold mirrors at full speed | None | 30 and 15 ms |
+
+None was refused. In the first row, misses fell from 80% to 13% and 17% in ten seconds, and their median wait was 41 to 66 ms from the fourth. So at this size it clears by itself. But one slow run made about 5,800 fetches where a quick one made 1,600, probably because mirrors read less ahead while fetches queue. Whether that prolongs the overload is the lead that is left.
+
 ## Tried
 
 Sending misses to the full copies [overloaded the grantors](../filling-mirrors.md). [Other orders, bounds and spreads](../keeping-homes.md#with-full-processors) gained a few points or lost.

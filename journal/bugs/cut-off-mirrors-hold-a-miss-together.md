@@ -1,6 +1,6 @@
 # Several on-demand mirrors that are cut off hold a miss for seconds
 
-Area: on-demand. State: open.
+Area: on-demand. State: fixed.
 
 ## Found by
 
@@ -12,13 +12,22 @@ Three on-demand mirrors reach each other, but not the publisher, which the reade
 
 ## Cause
 
-A log of the refusals shows that the reader asks the on-demand mirrors in turn, and the publisher last. Each mirror that fetches through the chosen one took about 0.7 s to say that it has no source. Later reads took 0.2 s. The follower heard from the publisher after 1.7 s, and went on asking the mirrors.
+A log of the simulation's refusals showed three.
+
+1. A mirror that fetches through the chosen one spares the publisher for half a second after that one says "no source". It did not even dial the publisher meanwhile, so it took the publisher for a source, and held its reader for 0.7 s.
+2. The reader asked every on-demand mirror before the publisher, and each began a fetch.
+3. After the publisher's refusal, a read ended only when no mirror could be asked. A mirror may be asked again after 100 ms, so among three one always could.
 
 ## Fix
 
-None yet. One attempt offered a read to the publisher after the first mirror's refusal, in `Choice::first`, as is done for full copies. Every miss then took under 0.9 s, and the client's tests passed, but that refusal still took 4.15 s.
-It was not kept, as it has yet to be tried with a slow laptop behind many mirrors, which [earlier cures swamped](../thin-publishers.md).
+| Rule | With only this one left out |
+|---|---|
+| A publisher that is spared after "no source" is dialed or pinged | The miss took 1.56 s, and the refusal 4.07 s |
+| Three mirrors with no source speak for the rest. A long read is then only offered to the publisher | A read asked all of 30 mirrors |
+| "No source" is final for a read once the publisher has refused that file | The refusal took 4.5 s |
+
+An earlier attempt turned to the publisher after the first mirror's word. It was not kept: one cut-off mirror among many would send its short reads to a laptop, which cannot decline those. Now it takes three.
 
 ## Test
 
-`three_cut_off_mirrors_hold_a_miss_no_longer_than_one` and `three_cut_off_mirrors_hold_a_refusal_no_longer_than_one` in `testing/sim/src/publishers.rs`, both expected failures.
+`three_cut_off_mirrors_hold_a_miss_no_longer_than_one` and `three_cut_off_mirrors_hold_a_refusal_no_longer_than_one` in `testing/sim/src/publishers.rs`, with their limits unchanged. `three_mirrors_with_no_source_speak_for_the_rest` and the two after it in `crates/client/tests/client/thin_link.rs`.

@@ -28,6 +28,8 @@ The shared files themselves are no copy, whoever has adopted them. Once a mirror
 
 Only the last was built. Every wait costs one more question to one mirror. A whole `share --wait` whose only mirror has adopted that folder now has it copy the share, or fails. NFS was not run.
 
+A mark is made of a file's size and times. So a true copy that was written in the same tick of the clock as its original is taken for it, and is stored needlessly. `a_mirror_carries_on_without_either_copy_of_its_own_records` wrote such a pair and failed. Its copy now has another time. Inode numbers would tell them apart, but not every mount passes those on.
+
 ## Test
 
 `tests/cli/mirror_upkeep/adopted_sources.rs`. Two of its tests are the ordinary work beside the rule: an adopted true copy, and a second mirror.

@@ -49,6 +49,8 @@ fn a_mirror_carries_on_without_either_copy_of_its_own_records() {
     let cluster = Cluster::with(1, 1);
     let (admin, stored) = (cluster.admin(), "grep -rlx plate homes/peer-1/mirrors || true");
     ["reel/plate", "adopted/plate"].iter().for_each(|file| write(cluster.path(file), "plate"));
+    // A wait takes equal files from the same tick of the clock for one file.
+    shell(&cluster, "touch -d yesterday adopted/plate");
     cluster.share(&[("f", 1)]);
     cluster.device("peer-1").ok("mirror adopt reel adopted");
     admin.ok("mirror add reel --to peer-1");
