@@ -1,7 +1,4 @@
 //! A home's record of the request in which it last announced deliveries to each share.
-//!
-//! A killed receiver's announcement may still be on its way. Its writers' units hold up `revoke --wait` only
-//! until the peer registers again, so the request is revoked before that, and with no need of the folder.
 
 use countdown_client::Client;
 use countdown_model::command::RequestName;
@@ -9,14 +6,12 @@ use countdown_model::{Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
-use crate::publishing::RETRIES;
-use crate::{disk, folders};
+use crate::disk;
 
 #[derive(Serialize, Deserialize)]
-struct Stored {
-    request: RequestName,
+pub(crate) struct Stored {
+    pub request: RequestName,
 }
 
 /// Names one receiver's announcements to a share. At most one is in doubt at a time.
@@ -56,21 +51,6 @@ impl Announcements {
     }
 }
 
-/// After this, no delivery of an earlier run is published unless it already has been. Call it before the
-/// peer starts. It waits for a majority.
-pub async fn revoke_announcements(client: &Client, home: &Home) {
-    let own = home.clone();
-    let shares = disk::wait_for(move || folders::folders(&own)).await.unwrap_or_default();
-    for file in shares.keys().map(file_of) {
-        let (home, mut retries) = (home.clone(), RETRIES);
-        let stored = disk::wait_for(move || home.load(&file)).await;
-        let Ok(Some(Stored { request })) = stored else { continue };
-        while client.revoke_request(request).await.is_err_and(|it| it.is_undecided()) {
-            sleep(retries.next_delay()).await;
-        }
-    }
-}
-
-fn file_of(share: &Name) -> String {
+pub(crate) fn file_of(share: &Name) -> String {
     format!("announcing-{share}.json")
 }

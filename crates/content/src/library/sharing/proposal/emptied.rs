@@ -164,10 +164,6 @@ impl Comparison<'_> {
         may_be_emptied && !self.publishing.held_elsewhere.is_empty()
     }
 
-    pub(super) fn is_a_jobs(&self) -> bool {
-        self.head.last.is_some() && !self.head.is_main
-    }
-
     /// Whether some row of the whole base `matches`. It reads no further than the first.
     fn any_row(
         &self,

@@ -13,6 +13,10 @@ use crate::library::run::Run;
 use crate::library::scan::Scan;
 
 impl Comparison<'_> {
+    pub(super) fn is_a_jobs(&self) -> bool {
+        self.head.last.is_some() && !self.head.is_main
+    }
+
     /// The test for a row. A file that was renamed within the scan passes it.
     pub(super) fn untouched_test(
         &self,
