@@ -1,6 +1,6 @@
 # Python's `get` opens a private file to every user
 
-Area: Python. State: fixed.
+Area: python. State: fixed.
 
 ## Found by
 

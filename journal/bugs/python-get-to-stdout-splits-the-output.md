@@ -1,6 +1,6 @@
 # Python's `get` to `/dev/stdout` loses files if the output is redirected
 
-Area: Python. State: fixed.
+Area: python. State: fixed.
 
 ## Found by
 

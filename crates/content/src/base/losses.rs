@@ -74,7 +74,7 @@ impl Tally {
     pub fn of(
         paths: &HashMap<SharePath, Sides>,
         scope: &Scope,
-        is_renamed: impl Fn(&SharePath) -> bool,
+        is_untouched: impl Fn(&SharePath) -> bool,
     ) -> Self {
         let mut within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
         let had =
@@ -85,7 +85,14 @@ impl Tally {
         for content in changed.filter_map(|it| State::content(it.1.folder)) {
             *arrivals.entry(content).or_default() += 1;
         }
-        within.sort_by_cached_key(|(path, it)| Reverse(it.is_gone().then(|| is_renamed(path))));
+        let gone = within.iter().filter(|it| it.1.is_gone());
+        let gone = HashSet::<_>::from_iter(gone.filter_map(|it| State::content(it.1.base())));
+        // To delete a duplicate of an untouched file loses no bytes.
+        let duplicated = HashSet::<_>::from_iter(within.iter().filter_map(|(path, it)| {
+            let content = State::content(it.folder).filter(|content| gone.contains(content));
+            content.filter(|_| it.folder == it.base() && is_untouched(path))
+        }));
+        within.sort_by_cached_key(|(path, it)| Reverse(it.is_gone().then(|| is_untouched(path))));
         let (mut tally, mut new_names, mut renames) = (Self::default(), 0, 0);
         for (path, sides) in within {
             let now = State::content(sides.folder);
@@ -97,10 +104,11 @@ impl Tally {
             let is_same = now == Some(content)
                 || arrivals.get_mut(&content).filter(|it| **it > 0).map(|it| *it -= 1).is_some();
             let is_gone = sides.is_gone() && !sides.is_excluded;
-            tally.same += usize::from(is_same);
+            let is_duplicate = is_gone && duplicated.contains(&content);
+            tally.same += usize::from(is_same || is_duplicate);
             tally.edited += usize::from(!is_same && !sides.is_gone());
-            tally.lost += usize::from(!is_same && is_gone);
-            if is_gone && is_same && is_renamed(path) {
+            tally.lost += usize::from(!is_same && is_gone && !is_duplicate);
+            if is_gone && is_same && is_untouched(path) {
                 renames += 1;
             } else {
                 tally.has_deletion |= sides.is_lost();
