@@ -14,44 +14,53 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
-- [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
+- [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
+- [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
+- [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
 
 ### Counts, windows and refills
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
-
-### Grantors
-
-- [`status` shows two leaders after a leader's disk hangs](status-shows-two-leaders.md)
+- [A receiver that stops cleanly in an outage forfeits writes](stopped-receiver-forfeits-writes.md)
 
 ### Backups and restores
 
+- [`mirror list` forgets later work once its mirror publishes](publishers-later-work-is-not-listed.md)
+- [A rehearsal's `prune` deletes the replaced files that release 0.6 kept](rehearsal-prunes-files-of-0-6.md)
+- [A rehearsal's `prune` or `unshare` deletes the real mirror's files](rehearsal-prunes-the-real-store.md)
 - [A folder that was last shared in a rehearsal is refused after a real restore](rehearsal-spoils-the-real-restore.md)
 
 ### Publishing and excludes
 
-- [A job's deleted file stays readable if its name has a digit](deleted-file-with-a-digit-stays.md)
-- [A job's `.countdownignore` that loses a line exposes files unasked](jobs-ignore-file-exposes-unasked.md)
-- [A later task's black frame is refused as withdrawn](later-black-frame-is-refused.md)
-- [Frames in numbered folders are deleted by the next task](numbered-folders-go-with-the-task.md)
-- [`cp -r` of an old backup undoes a fix](plain-copy-of-backup-undoes-a-fix.md)
-- [A rebuild's second `share` exits with 0 and keeps removed files](repeated-rebuild-keeps-old-files.md)
+- [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
+- [`share` keeps a lost file that nobody has, and `get` then fails](kept-file-that-no-mirror-has.md)
+- [After a restore, a late owner brings back an exclude that has ended](late-owner-brings-back-an-ended-exclude.md)
+- [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
+- [A build that makes its directory again is refused](remade-directory-is-refused.md)
+- [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
+- [A scratch folder's emptying can pass for deletions](scratch-folder-passes-for-a-trim.md)
+- [Under a locked top folder, the deletion of another user's file is not published](unshared-record-loses-a-deletion.md)
 
 ### Watching, and finished files
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
-- [A watch publishes a link whose target it has already deleted](watch-publishes-a-dead-link.md)
+- [Half of a file is published if its writer cannot be seen](reopened-file-published-half.md)
 
 ### Full mirrors
 
+- [`cp -a` of a mirror's tree makes equal files one](copy-of-a-mirrors-tree-joins-files.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
 
 ### On-demand mirrors
 
 - [Cold on-demand mirrors cannot carry a load that warm ones do](cold-mirrors-fill-their-processors.md)
-- [Several on-demand mirrors that are cut off hold a miss for seconds](cut-off-mirrors-hold-a-miss-together.md)
+- [A short read waits for a mirror's slow fetch](short-read-waits-for-slow-fetch.md)
 - [The publisher sends a file twice beside a mirror that stalls](stalled-mirror-fetches-twice.md)
+
+### Pruning and unsharing
+
+- [A former publisher with a small disk fails every `prune`](small-home-fails-every-prune.md)
 
 ### Serving peers
 
@@ -60,28 +69,49 @@ Those are model-labelled.
 
 ### The client, and its choice of a peer
 
-- [A busy dispatcher starved the other jobs in its process](busy-dispatcher-starves-other-jobs.md)
 - [Where reads still miss the 200 ms](late-reads.md)
+- [Lost packets after a cut keep a read going for over 10 s](losses-after-a-cut-prolong-a-read.md)
+
+### Downloads
+
+- [`get --delete --replace` leaves a withdrawn file in the folder that published it](first-folder-never-catches-up.md)
+- [The first update of a copy by release 0.6 undoes a `chmod -x`](first-update-undoes-a-chmod.md)
+- [`--passes 1` runs out if a job runs `get` once for each file](get-for-each-file-runs-out.md)
+- [On FAT or FUSE, `get` takes a user's true copy for its own](get-takes-a-true-copy-on-fat.md)
 
 ### The mount, and `run`
 
+- [`unmount --check` passes a job that went by an old listing and skipped its last frame](check-misses-a-skipped-last-frame.md)
+- [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
+- [`run` delivers half a file if the job hides its writer's failure](unseen-failure-delivers-half.md)
 
 ### The gateway
 
+- [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
+- [rclone's mount cuts a file that has grown since its listing](rclone-mount-cuts-a-small-file.md)
+- [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
 
 ### Python
 
-- [A failed transaction delivers a pyarrow dataset](failed-transaction-delivers-a-dataset.md)
+- [A failed transaction delivers the files of its slower tasks](failed-transaction-delivers-late-tasks.md)
+- [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
+- [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
+- [A Python lender's loan stays live if its machine is lost](lost-lender-keeps-its-loan.md)
+- [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
 
 ### Writes
 
-- [A `.nfs...` name fails a `put`](hidden-name-fails-a-put.md)
+- [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
+- [An owner that cannot write its top folder cannot receive](locked-top-folder-cannot-receive.md)
+- [An owner can publish a revoked writer's unconfirmed file unawares](renamed-copy-publishes-an-unconfirmed-file.md)
+- [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
+- [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 
 ### Teams and links
 
-- [A repeated `revoke LEAF` shuts out a member that was admitted again](repeated-revoke-ends-a-readmission.md)
+- [After a portal's kill, a `delivered` row can count bytes that never left](killed-portal-counts-unsent-bytes.md)
 
 ## Limits
 
@@ -114,7 +144,6 @@ Those are model-labelled.
 
 ### Python
 
-- [DuckDB fails on Parquet through the Python package](duckdb-races-seek-and-read.md)
 - [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 
 ## Fixed
@@ -140,22 +169,29 @@ Those are model-labelled.
 - [A failed loan is never revoked](failed-loan-is-never-revoked.md)
 - [A failed renewal takes effect, and nobody learns the new id](failed-renewal-takes-effect.md)
 - [A former owner keeps its access through its team](former-owner-keeps-access-through-its-team.md)
+- [A former owner keeps its top-up of its own capability](former-owner-keeps-own-top-up.md)
 - [A former owner of release 0.6 kept its team's access](former-owner-of-0-6-keeps-team-access.md)
 - [A former owner's mirror got every later version](former-owners-mirror-follows.md)
 - [A former publisher's mirror ended, stalled or stayed unnamed when others left](former-publisher-has-no-giver.md)
+- [A grant of frames read inside a folder that was named like a frame](frame-grant-reads-a-folder.md)
 - [A full quota of capabilities stopped all of a publisher's mirrors](full-quota-stops-mirrors.md)
 - [A full quota stops a revocation by a link](full-quota-stops-revocation-by-link.md)
+- [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
 - [Transferred shares counted against a quota that nobody could raise](heir-cannot-raise-quota.md)
 - [Taking back a top-up revoked a job that had used none of it](idle-top-up-revokes-job.md)
 - [A killed `delegate` leaves a loan that nobody knows](killed-loan-stays-live.md)
 - [A late `mirror add` undid `revoke --holder`](late-packet-undoes-revoke-holder.md)
+- [A late `receive`, `limit`, `invite` or removal undid a later command](late-setting-undoes-a-later-one.md)
 - [A later top-up can pay for a removed owner's reads that a peer lost](later-top-up-pays-debt.md)
 - [`leave` keeps the leaver's second administrator, and names no role](leave-keeps-and-hides-roles.md)
 - [A large `leave` stops the group](leave-stops-the-group.md)
+- [The pinned grants of an owner that ended with a leaver stayed](leavers-owner-leaves-pinned-grants.md)
 - [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
 - [A manager's removal is judged by an incomplete list](managers-removal-is-misjudged.md)
 - [A manager's wait ends while units are out](managers-wait-is-untrue.md)
+- [A member that tried to change its team's grant was told to ask the holder](member-is-sent-to-the-holder.md)
 - [A member's delegation sets nothing aside](members-delegation-takes-nothing.md)
+- [A team's automatic name could look like another device's](members-name-looks-like-another.md)
 - [A revocation by a link left the grants of its earlier target](moved-link-keeps-its-grants.md)
 - [Mirrors of single folders did not add up to a grant](o21-folder-mirrors-do-not-add-up.md)
 - [A removed device's owner and mirror kept reading](o35-appointees-stay.md)
@@ -184,6 +220,7 @@ Those are model-labelled.
 - [`tree` and `audit` outgrew memory](reports-outgrow-memory.md)
 - [An owner that resigns is told that its write grant stays](resigning-owner-is-told-a-write-grant-stays.md)
 - [After a revert, a listed version could not be granted by its number](reverted-version-not-granted.md)
+- [`revoke --path` missed a link's earlier target in three cases](revocation-misses-a-links-earlier-target.md)
 - [Revoking by frames ended a grant of another folder](revoke-by-frames-ends-bystander.md)
 - [Revoking by frames missed a grant of the same file](revoke-by-frames-misses-grant.md)
 - [A revocation by the path of a link misses the grants of its target](revoke-by-link-misses-target.md)
@@ -287,6 +324,7 @@ Those are model-labelled.
 - [A very slow grantor is sent one snapshot after another](slow-member-gets-snapshot-after-snapshot.md)
 - [One bad byte in the leader's snapshot kept an emptied member out](snapshot-rot.md)
 - [`status` exited 0 while it showed every grantor as `recovering`](status-shows-recovering-and-succeeds.md)
+- [`status` shows two leaders after a leader's disk hangs](status-shows-two-leaders.md)
 - [A stored grant stopped every leader](stored-grant-stops-every-leader.md)
 - [A member that did not read took memory, and could hold up revocations](unread-answers-stop-commands.md)
 - [The upgrade from 0.6 stopped a sound grantor as outvoted](upgrade-outvotes-a-sound-grantor.md)
@@ -303,10 +341,12 @@ Those are model-labelled.
 - [After a restore, a job takes back another owner's later edit](job-passes-over-an-owners-later-work.md)
 - [A share that is later than the backup forgets another owner's exclude](later-share-forgets-an-exclude.md)
 - [After an upgrade and a restore, an owner's later work is called outdated](later-work-of-0-5-is-called-behind.md)
+- [After a restore, a folder's old version numbers bring back a withdrawn file](lost-numbers-return-a-withdrawn-file.md)
 - [After a restore, nothing named a later mirror that had later work](mirror-list-misses-later-work.md)
 - [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
 - [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
+- [A rehearsal's `prune` deletes the files that real deliveries replaced](rehearsal-prunes-replaced-files.md)
 - [A rehearsed restore makes the real group refuse the folder's edits](rehearsal-stops-the-real-share.md)
 - [What a rehearsal's `get --delete` removes is then deleted from the real share](rehearsals-get-deletes-real-work.md)
 - [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
@@ -390,7 +430,9 @@ Those are model-labelled.
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
+- [A deleted duplicate makes a job's folder pass for emptied](deleted-duplicate-passes-for-an-emptying.md)
 - [On FUSE, a deleted file was published under a hidden name](deleted-file-is-published-as-hidden.md)
+- [A job's deleted file stays readable if its name has a digit](deleted-file-with-a-digit-stays.md)
 - [A new owner's `--path` brought back a deleted shot](deleted-shot-comes-back.md)
 - [A deletion was lost between two records of one folder](deletion-lost-between-two-records.md)
 - [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
@@ -401,6 +443,7 @@ Those are model-labelled.
 - [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)
 - [An emptied scratch folder withdraws an excluded frame](emptied-scratch-withdraws-lapsed-frames.md)
 - [Emptied whole folder deletes frames](emptied-whole-folder-deletes-frames.md)
+- [In a share that was once unshared, `--unexclude` brings back a withdrawn file](ended-exclude-returns-a-withdrawn-file.md)
 - [A task's empty marker is taken for the rename of a deleted one](equal-marker-refuses-next-task.md)
 - [Sharing an exact copy let a stale folder through](exact-copy-then-revert.md)
 - [An old exception undid a new line of the ignore file](exception-beats-later-line.md)
@@ -412,15 +455,20 @@ Those are model-labelled.
 - [Clearing fetched frames deletes them from the share](fetched-frames-go-with-the-task.md)
 - [Files leave a share with no note](files-leave-unnamed.md)
 - [A share's first ignore file is taken for outdated](first-ignore-file-withdraws-nothing.md)
+- [After a backup is put back, a `share --path` lets the next `share` delete later work](first-path-hides-a-lost-record.md)
 - [A share that began with `--path` refused its sole owner's copied folder](first-path-refuses-copy.md)
 - [First scratch deletes confirmed frames](first-scratch-deletes-confirmed-frames.md)
 - [Folder that is behind cannot fetch](folder-that-is-behind-cannot-fetch.md)
 - [One equal frame deletes the last task's frames](held-frame-deletes-the-last-task.md)
+- [A slate in the next task deletes the last task's frames](held-frames-pass-for-renames.md)
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
+- [A job cannot replace its own subfolder with a link or a file](jobs-folder-cannot-become-a-file.md)
+- [A job's `.countdownignore` that loses a line exposes files unasked](jobs-ignore-file-exposes-unasked.md)
 - [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
 - [A kept `sky_4k.exr` deletes the last task's frames](kept-texture-deletes-the-last-task.md)
+- [A later task's black frame is refused as withdrawn](later-black-frame-is-refused.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
 - [Lost node blocks its retry](lost-node-blocks-its-retry.md)
 - [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
@@ -430,6 +478,7 @@ Those are model-labelled.
 - [A folder on a new disk served only the path that it had shared](moved-folder-serves-a-part.md)
 - [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
 - [Another owner's `touch` makes a `chmod` a conflict](new-time-refuses-a-chmod.md)
+- [Frames in numbered folders are deleted by the next task](numbered-folders-go-with-the-task.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
 - [Old files undo a fix](old-files-undo-a-fix.md)
@@ -442,6 +491,7 @@ Those are model-labelled.
 - [`share --path` was refused just after another owner had published](path-just-after-another-owner.md)
 - [An owner that had published one shot counted for the whole share](path-publisher-counts-as-whole.md)
 - [`share --path` through a link deleted that path](path-through-link-deletes.md)
+- [`cp -r` of an old backup undoes a fix](plain-copy-of-backup-undoes-a-fix.md)
 - [After a power cut, an empty file replaces a confirmed frame](power-cut-publishes-empty-frame.md)
 - [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
 - [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
@@ -454,6 +504,7 @@ Those are model-labelled.
 - [Renamed then smaller is refused](renamed-then-smaller-is-refused.md)
 - [Renamed withdrawn file still returns](renamed-withdrawn-file-still-returns.md)
 - [A withheld file is published once its folder is renamed](renamed-withheld-file.md)
+- [A rebuild's second `share` exits with 0 and keeps removed files](repeated-rebuild-keeps-old-files.md)
 - [The first `share` after a restore brings back withdrawn files](restore-brings-back-withdrawn.md)
 - [A restore forgets the excludes of a lost home or a new owner](restore-exposes-excluded-files.md)
 - [A restore revives an exclude that had ended](restore-revives-ended-exclude.md)
@@ -464,7 +515,9 @@ Those are model-labelled.
 - [Rot is published as an edit](rot-published-as-edit.md)
 - [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
 - [A real disk that a sandbox bound onto itself was not remembered](sandbox-hides-a-real-disk.md)
+- [A task's second `share --path` deletes the last task's frames](second-path-forgets-the-emptying.md)
 - [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
+- [After a second `unshare`, a stale folder undoes another owner's fix](second-unshare-undoes-a-fix.md)
 - [A plain `share` replaces everything after the last publisher is lost](share-after-lost-publisher.md)
 - [`share` missed another machine's save](share-misses-another-machines-save.md)
 - [A job could not trim its own shot](shorter-retake-refused.md)
@@ -529,6 +582,7 @@ Those are model-labelled.
 - [A watch never published a frame that another machine wrote into a new folder](watch-misses-frame-in-new-folder.md)
 - [A watch missed the loss of a disk that was filled after it began](watch-misses-lost-disk.md)
 - [A watch overwrote another owner's change if a save took a second](watch-overwrites-other-owner.md)
+- [A watch publishes a link whose target it has already deleted](watch-publishes-a-dead-link.md)
 - [A watch that started during an outage exited 6](watch-started-offline.md)
 
 ### Full mirrors
@@ -538,6 +592,7 @@ Those are model-labelled.
 - [An adopted folder behind a link was copied into the home](adopted-folder-behind-link.md)
 - [A mirror that completed one version refused the next](busy-mirror-fails-a-share.md)
 - [A busy mirror never copied a granted version, and none claimed one that it had copied late](busy-mirror-skips-granted-version.md)
+- [Frames that a small home has confirmed cannot be granted once their job has left](confirmed-frames-cannot-be-granted.md)
 - [Mirrors that all lacked a file kept each other waiting](copying-mirrors-ask-each-other.md)
 - [A `prune` that could not finish stopped a mirror from copying](damaged-old-record-stops-mirror.md)
 - [A start without its disk cost a mirror a version](disk-away-forgets-version.md)
@@ -578,6 +633,7 @@ Those are model-labelled.
 - [An overtaken `--wait` fails if no mirror took its version's offer](overtaken-wait-needs-the-offer.md)
 - [A version still counted after its adopted file was overwritten](overwritten-adopted-version-counts.md)
 - [Partial mirror cannot be added again](partial-mirror-cannot-be-added-again.md)
+- [A command that was suspended blames a mirror or the grantors](pause-fails-a-wait.md)
 - [A prune failed another command's wait](prune-fails-anothers-wait.md)
 - [A mirror that had become the publisher counted for versions that nothing checked](publisher-counts-unverified-versions.md)
 - [`mirror list` stopped naming later work once its device published](publisher-hides-its-later-work.md)
@@ -619,6 +675,7 @@ Those are model-labelled.
 - [`mirror verify` passed over damage that the mirror had found first](verify-passes-damage-found-first.md)
 - [`mirror verify` does not check a version for which the mirror does not count](verify-skips-uncounted-version.md)
 - [One `mirror verify` stopped the mirror of a busy share for good](verify-stops-a-busy-mirror.md)
+- [`--wait` counts the publisher's own files if a mirror has adopted that folder](wait-counts-an-adopted-source.md)
 - [`--wait` was confirmed by the very file that was shared](wait-counts-the-sources-own-folder.md)
 - [`--wait` skipped a mirror of some paths once one of its two owners had left](wait-forgets-a-parts-other-owner.md)
 - [A wait for a whole share left a hole in the mirror's tree](wait-leaves-tree-wrong.md)
@@ -636,6 +693,7 @@ Those are model-labelled.
 - [A mirror said that no source answers, after they had recovered](avoided-source-counts-as-silent.md)
 - [An on-demand mirror did not serve the version that it published](cache-that-publishes.md)
 - [An on-demand mirror that is cut off from its sources holds a miss for a second](cut-off-mirror-holds-miss.md)
+- [Several on-demand mirrors that are cut off hold a miss for seconds](cut-off-mirrors-hold-a-miss-together.md)
 - [A dismissed on-demand mirror kept a share's bytes behind damage in its cache](damaged-cache-outlives-dismissal.md)
 - [Mirrors that are asked only for dead shots keep the units that a job's last home needs](dead-shots-keep-units.md)
 - [A dead source stopped an on-demand mirror, although another copy was up](dead-source-stops-a-mirror.md)
@@ -731,14 +789,19 @@ Those are model-labelled.
 ### The client, and its choice of a peer
 
 - [A read in a backlog is refused after more than 10 s](backlog-refused-after-ten-seconds.md)
+- [The reads that sat out an outage waited for one more tick](backlog-waits-a-tick-after-an-outage.md)
+- [A busy dispatcher starved the other jobs in its process](busy-dispatcher-starves-other-jobs.md)
 - [A member that may revoke its team's capability kept its cache](cache-outlives-own-leaf.md)
 - [A cache that reached a peer outlived a revocation](cache-outlives-revocation-beside-peer.md)
 - [Mirrors that were cut off used up a read's wait](cut-off-mirrors-use-up-the-wait.md)
+- [After a few stalls, a read stayed 400 ms at a deaf peer](earlier-stalls-delay-a-failover.md)
+- [A fast job whose count was used up was told to add mirrors](flood-under-used-up-count-blames-the-peers.md)
 - [A follower waited for an overwritten version, and was then refused](follower-waits-for-old-version.md)
 - [A hung disk used up the time that the publisher needed](hung-disk-uses-up-the-wait.md)
 - [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
 - [Reads in a cut ended 5 s after it had healed](late-socket-prolongs-a-read.md)
 - [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
+- [A program with over 256 leaves asked for routes before every read](many-leaves-ask-for-routes-at-every-read.md)
 - [After one lost packet, a read waited 30 s for a dead peer](one-lost-packet-makes-reads-hang.md)
 - [One peer's "window held" ended reads that others would serve](one-peer-says-window-held.md)
 - [An open file fails when its owner renames its folder](open-file-fails-at-rename.md)
@@ -774,6 +837,7 @@ Those are model-labelled.
 - [`get` failed in a sandbox without `/proc`](get-needs-proc.md)
 - [`get` lost times on FUSE disks, and failed at dead links](get-on-fuse-disks.md)
 - [Get skips frames outside the grant](get-skips-frames-outside-the-grant.md)
+- [On exFAT, `get --delete` deleted a user's equal file](get-takes-an-equal-file-on-fat.md)
 - [Get undoes a users chmod](get-undoes-a-users-chmod.md)
 - [A `get` waited without end for a stopped one](get-waits-for-stopped-get.md)
 - [`get . --watch` stayed with its old folder](get-watch-of-dot-misses-swap.md)
@@ -790,15 +854,20 @@ Those are model-labelled.
 - [An old version's partial file kept the disk full](own-partials-fill-disk.md)
 - [Parallel runs failed with exit 2](parallel-gets-fail.md)
 - [Parallel gets took the copy's own links for the user's](parallel-gets-keep-own-links.md)
+- [After an upgrade, `get --path` makes the rest of a copy keep a dropped executable bit](partial-update-keeps-an-old-bit.md)
+- [`get --replace` of an older version overwrote a later delivery](pinned-get-overwrites-a-delivery.md)
+- [Plain `get` left the hard links that release 0.6 had made](plain-get-leaves-old-links.md)
 - [A power cut took back a mode](power-cut-loses-mode.md)
 - [A watch called an edited copy complete](r42-watch-misses-edit.md)
 - [Another user's open file was replaced](r8-open-file-of-other-user.md)
 - [A save just before the rename was lost](r8-save-before-rename.md)
 - [An older version deleted the owner's originals](r9-get-rolls-back-originals.md)
+- [Another home's `get` leaves old bytes in a shared folder, which then publishes them](readers-get-publishes-a-kept-file.md)
 - [A rename in case deleted the only name on exFAT](renamed-case-deleted.md)
 - [Two names shared one file on exFAT](replace-on-exfat.md)
 - [`--delete` never took a folder that had kept its old spelling](respelled-folder-stays.md)
 - [A download that was suspended blamed its peers](resumed-get-blames-peers.md)
+- [A resumed first download undoes the user's `chmod +x`](resumed-get-undoes-a-chmod.md)
 - [`get --delete` accepted the served folder](served-folder-emptied.md)
 - [`get --delete --adopt` accepted one of the served folders](served-folder-not-refused.md)
 - [One slow mirror held up a download](slow-mirror-holds-get.md)
@@ -806,11 +875,14 @@ Those are model-labelled.
 - [Two copies at one path shared a record](swapped-copy-keeps-deleted.md)
 - [Unlisted folder stops all of get](unlisted-folder-stops-all-of-get.md)
 - [Update fetches a renamed file](update-fetches-a-renamed-file.md)
+- [An update from a rootless container closes files to everyone else](update-in-a-container-shuts-all-out.md)
 - [An update opened a file to another group](update-opens-a-file-to-another-group.md)
+- [An update opens a file to a user whose ACL entry was removed](update-restores-a-removed-acl.md)
 - [The upgrade's `get --adopt` left a file that had just left the share](upgrade-step-leaves-deleted-file.md)
 - [A copy of release 0.6 kept an executable bit that the share had dropped](upgraded-copy-stays-executable.md)
 - [Deleting a folder of the copy ended the watch](watch-dies-on-delete.md)
 - [A link at an empty folder ended the watch](watch-dies-on-folder.md)
+- [The new version of a private file is open to all while it is fetched](working-file-shows-a-private-update.md)
 
 ### The mount, and `run`
 
@@ -821,6 +893,7 @@ Those are model-labelled.
 - [`unmount --check` passes a mixed job whose frames end in `.j2c`](check-misses-frames-with-digit-in-extension.md)
 - [`unmount --check` missed a take whose length had changed](check-misses-length-of-take.md)
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
+- [`unmount --check` passes a mixed job if a folder holds two numbered sequences](check-misses-the-first-camera.md)
 - [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
 - [A crowded mount with no disk cache pays for blocks again](crowded-mount-pays-twice.md)
 - [Ctrl-C did not reach a job under `timeout`](ctrl-c-misses-job-under-timeout.md)
@@ -835,9 +908,12 @@ Those are model-labelled.
 - [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
 - [A leftover writer was killed amid its file, and the part was delivered](killed-straggler-delivers-half.md)
 - [`run` delivered half a file if its killed writer was under a shell](killed-writer-under-a-shell-delivers-half.md)
+- [A `grep` on a background writer's log fails the `run`](log-filter-fails-a-run.md)
 - [`make` missed a late frame if its rule only listed the folder](make-misses-new-frame.md)
 - [`make` missed a frame that was gone and came back](make-misses-returned-frame.md)
 - [A misled player on a pinned mount gets a frame that another process has just read](misled-player-gets-a-cached-frame.md)
+- [After a restore, a mount serves its cached files for good](mount-keeps-its-cache-after-a-restore.md)
+- [After a restore, a mount serves its cache and passes `unmount --check`](mount-reads-on-after-a-restore.md)
 - [The mount read a hard-linked file under another of its names](mount-reads-other-name.md)
 - [A mount refused other shots after a top-up](mount-refuses-other-shots.md)
 - [ffmpeg played half of a mounted cut of symbolic links](mount-shortens-cut-of-links.md)
@@ -864,6 +940,7 @@ Those are model-labelled.
 - [`run` missed a worker that started its successor](run-misses-a-straggler.md)
 - [`run` took another capability's mount for its own](run-takes-anothers-mount.md)
 - [`run` saw no leftover process under an outer `/proc`](sandboxed-run-misses-stragglers.md)
+- [`run` delivers a failed leftover's half file if a second leftover runs](second-leftover-hides-a-failed-writer.md)
 - [A second listing hid a mixed job from `unmount --check`](second-listing-hides-a-mixed-job.md)
 - [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
@@ -888,17 +965,21 @@ Those are model-labelled.
 - [The gateway sent a whole clip after a revocation](gateway-sends-clip-after-revocation.md)
 - [Whoever saw a gateway's URL could spend its capability](gateway-url-lets-others-in.md)
 - [lftp's `get -c` joined two versions](lftp-joins-versions.md)
+- [A playlist of over 256 files lost the ranges of a changed file](long-playlist-loses-ranges.md)
 - [The gateway refused a range that named its version](named-version-range-refused.md)
 - [Paused replies took memory that the cache did not count](paused-replies-pass-the-cache.md)
 - [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
 - [`curl -C -` joined two versions under pinned capabilities](pinned-gateway-joins-versions.md)
 - [A gateway with `--pin` said "try later" once its version was pruned](pinned-gateway-pruned.md)
+- [`rclone copy` exited 0 with nothing, or with a listing in place of a folder](rclone-copies-no-folder.md)
 - [rclone took the start of a longer new file for the whole](rclone-mount-cuts-a-grown-file.md)
 - [A tool of an unknown name joined two versions at a new gateway](unknown-tool-joins-versions.md)
 
 ### Python
 
 - [One thread's failed transaction cancelled another's `put`](anothers-transaction-swallows-a-put.md)
+- [An unclosed pyarrow stream was delivered if a call or a return dropped it](arrow-stream-dropped-in-a-call-is-delivered.md)
+- [A block delivers the files of an inner transaction that failed](block-delivers-a-failed-inner-transaction.md)
 - [A new fsspec let one open file join two versions](blockcache-joins-versions.md)
 - [A refused read left zeros in fsspec's block caches](cache-gives-zeros.md)
 - [A compressed file under `simplecache` was never delivered](cached-compressed-write-is-dropped.md)
@@ -907,9 +988,12 @@ Those are model-labelled.
 - [A closed compressed file was never delivered](closed-compressed-file-is-not-delivered.md)
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
 - [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
+- [DuckDB fails on Parquet through the Python package](duckdb-races-seek-and-read.md)
+- [A generator that was ended dropped its open file in silence](ended-generator-drops-its-file.md)
 - [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
 - [`sys.exit(0)` in a transaction dropped its files in silence](exit-zero-drops-a-transaction.md)
 - [`sys.exit(0)` in a block dropped the file in silence](exit-zero-drops-a-written-file.md)
+- [A failed transaction delivers a pyarrow dataset](failed-transaction-delivers-a-dataset.md)
 - [A `finally` after a bare `raise` delivered half a file](finally-after-reraise-delivers-half.md)
 - [Python's `find(withdirs=True)` did not end among folders that link to each other](find-never-ends.md)
 - [A first read hung while forked workers lived](fork-hangs-first-read.md)
@@ -933,6 +1017,7 @@ Those are model-labelled.
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
 - [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
 - [Pillow took a refusal for the end of a TIFF](pillow-sees-a-short-stack.md)
+- [A pool's callbacks, and a transaction that spans its tasks, escape a cancellation](pools-work-escapes-a-transaction.md)
 - [A `prune` broke Python's open files and walks](prune-breaks-python-reads.md)
 - [Python's `put` took a folder's name for a pattern](put-pattern-takes-another-folder.md)
 - [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
@@ -941,7 +1026,9 @@ Those are model-labelled.
 - [Python's `get` put two files under one name on exFAT](python-get-joins-names.md)
 - [Python's `get` kept links that led elsewhere in the copy](python-get-keeps-wrong-links.md)
 - [Python's `get` named a file before it was on disk](python-get-names-unsynced-file.md)
+- [Python's `get` opens a private file to every user](python-get-opens-a-private-file.md)
 - [Python's `get` raised `RuntimeError` at a link that loops](python-get-raises-at-a-loop.md)
+- [Python's `get` to `/dev/stdout` loses files if the output is redirected](python-get-to-stdout-splits-the-output.md)
 - [Python's `get` made untrue copies unless it was a plain recursive one](python-get-untrue.md)
 - [Python's `get` wrote through a link of an earlier copy](python-get-writes-through-old-link.md)
 - [`put_file` of a folder published private files](python-put-file-delivers-a-whole-folder.md)
@@ -957,6 +1044,8 @@ Those are model-labelled.
 - [A refused file hung `multiprocessing.Pool`](refusal-hangs-pool.md)
 - [An exception that was raised again delivered half a file](reraised-error-delivers-half.md)
 - [A transaction that was started again delivered nothing](restarted-transaction-delivers-nothing.md)
+- [Ending an inner transaction twice cancels the outer one in silence](second-end-cancels-the-outer-transaction.md)
+- [A second `start_transaction` loses all that the first one's threads write later](second-start-strands-its-workers.md)
 - [Workers that shared a cache folder found keys missing](shared-cache-loses-keys.md)
 - [A shared `filecache` gave a version that had been taken back](shared-filecache-misses-rollback.md)
 - [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
@@ -966,8 +1055,12 @@ Those are model-labelled.
 - [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
 - [A transaction dropped the files of forked workers](transaction-drops-workers-files.md)
+- [A transaction that is ended from another task or thread delivers nothing](transaction-ended-elsewhere-delivers-nothing.md)
+- [A block that commits in batches loses its last batch, and all later writes](transaction-in-batches-loses-the-rest.md)
+- [A transaction cannot tell for whom an older thread works](transaction-misses-an-older-worker.md)
 - [A dropped text file replaced a confirmed one with a part](unclosed-text-file-is-delivered.md)
 - [Python's `walk` lost its version to the reads in its own loop](walk-fails-while-its-loop-reads.md)
+- [A class that wraps `fs.transaction` cannot end it](wrapped-transaction-cannot-end.md)
 - [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
 - [zarr 2 read zeros where the count had run out](zarr2-gives-zeros.md)
 - [zarr 2 still read zeros, or no attributes, at a refusal](zarr2-swallows-refusal.md)
@@ -991,16 +1084,20 @@ Those are model-labelled.
 - [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
 - [An heir never settled a lost receiver's retake](heir-never-settles-a-lost-receivers-retake.md)
+- [A `.nfs...` name fails a `put`](hidden-name-fails-a-put.md)
 - [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
 - [A late packet published a file that was taken back](late-packet-publishes-a-taken-back-file.md)
 - [A leftover that was killed between two files had its output delivered](leftover-killed-between-files.md)
 - [Locked top folder loses a deletion](locked-top-folder-loses-a-deletion.md)
+- [A path of just 4,096 bytes was refused for a conflict](longest-path-blames-a-conflict.md)
 - [A folder that was moved away and back disowned a writer's files](moved-folder-disowned-files.md)
 - [New receiver refuses retakes](new-receiver-refuses-retakes.md)
 - [Others ignore file stops put](others-ignore-file-stops-put.md)
+- [A delivery fails if another owner publishes meanwhile](overtaken-delivery-is-refused.md)
 - [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
 - [`put` confirmed the earlier bytes of a file that changed while it was sent](put-confirmed-a-file-that-grew.md)
+- [`put` delivers an empty file for one that states no size](put-delivers-a-proc-file-empty.md)
 - [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
 - [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
 - [Put wait checks every version](put-wait-checks-every-version.md)
@@ -1015,11 +1112,15 @@ Those are model-labelled.
 - [Replaced file escapes its folders acl](replaced-file-escapes-its-folders-acl.md)
 - [A replaced file could be read by users whom its folder shut out](replaced-file-left-its-private-folder.md)
 - [A receiver's restart fails `put --wait`](restart-fails-put-wait.md)
+- [A dead receiver's packet could publish after `revoke --wait`](restart-frees-units-before-its-announcement.md)
 - [Restore refuses every delivery](restore-refuses-every-delivery.md)
+- [A retake on exFAT or NFS lost the owner's save](retake-on-exfat-loses-a-save.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
+- [A late `put` replaced a take that its owner had put back with its exact time](take-put-back-is-still-the-writers.md)
+- [An upgrade from an unreleased build cuts the receiver's log short](upgrade-cuts-the-receivers-log.md)
 - [A delivery to the folder's path on disk made that path again inside the share](write-took-a-disk-path.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
 - [A writer replaced a take that the owner had gone back to](writer-replaced-a-restored-file.md)
@@ -1067,6 +1168,7 @@ Those are model-labelled.
 - [Removed portal never exits](removed-portal-never-exits.md)
 - [A renewal cut a link's downloads, or had it called revoked](renewal-breaks-a-link.md)
 - [Renewal fails a waiting request](renewal-fails-a-waiting-request.md)
+- [A repeated `revoke LEAF` shuts out a member that was admitted again](repeated-revoke-ends-a-readmission.md)
 - [A revoked link's viewers kept their downloads and their seats](revoked-link-keeps-viewers.md)
 - [Scattered download has no row](scattered-download-has-no-row.md)
 - [Team does not grow to fit](team-does-not-grow-to-fit.md)
@@ -1100,3 +1202,4 @@ Those are model-labelled.
 - [The simulation's liar lied after the storm](simulated-liar-outlasts-the-storm.md)
 - [The simulation missed its planted "acknowledge before the write"](simulation-misses-early-acknowledgement.md)
 - [The simulation appointed a mirror before its unanswered dismissal took effect](simulation-outruns-a-dismissal.md)
+- [A test needs `share` to end within 2 s](test-outlasts-the-wait-for-a-version.md)

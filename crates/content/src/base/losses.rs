@@ -19,7 +19,7 @@ pub enum Deletions {
     Confirmed,
     /// They stay in the share, and so do the files that were in doubt.
     Kept,
-    /// [`Losses::fate`] decides.
+    /// They stay in the share if the folder may have been emptied.
     UnlessEmptied,
     /// The same, for a watch, which may be looking at the first half of an emptying. All but these
     /// are put off. A job's folder deletes not even these, if another device holds them.
