@@ -1,6 +1,6 @@
 # A receiver that stops cleanly in an outage forfeits writes
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -14,14 +14,27 @@ SIGTERM is promised to give a peer's units back, and [clean-stop-in-an-outage-fo
 
 ## Cause
 
-By reading: `Peer::stop` sends `EndRun` even if the run is not settled. The grantors get it, at once or when they wake, and `end_run` forfeits a refill that the peer never heard of. The batches in `farewell.json` would renounce that refill, but they come after the run has ended. Why reads were spared is not traced.
-
-The single unit has another cause: those batches report one unit as neither served nor returned. The receiver probably still holds it when they are made.
+A delivery that has its name keeps its unit until it is published, which an outage prevents. A line renounces the refills that it has not heard of only if it holds nothing, so that one unit kept a whole refill on the run. `Peer::stop` then sent `EndRun`, which forfeited both.
+Reads were spared because their units end with their connections.
 
 ## Fix
 
-None has been tried.
+A run sends `EndRun` only once the ledger has confirmed that it holds nothing but the units of unfinished operations. Otherwise it leaves its last batches to its next start.
+Those batches count each unfinished operation as served, so every line can renounce. They are sent after the old process has ended, and after its announcements have been revoked.
+
+The ledger, the wire and the models are unchanged: to them a peer serves a unit that it had taken, and an `EndRun` is lost.
+
+## Cost
+
+A read that hangs on a disk through such a stop is charged, though nothing was sent.
+A peer that stopped in an outage and never starts again can keep units outstanding, as a killed one does. Before, its `EndRun` forfeited them if it got through.
+
+## Rejected
+
+To renounce beside a taken unit would let the ledger count that unit as returned.
+To withhold `EndRun` from every unsettled run would let one hung read hold its unit until the next start, beside healthy grantors.
 
 ## Test
 
-`scripts/known-bugs/grantors/stopped-receiver-forfeits-writes.py` is expected to fail.
+`a_deaf_run_that_stops_amid_an_operation_*` and `a_run_that_is_heard_may_end_though_an_operation_is_stuck` in `crates/budget/tests/stories/losses.rs`, against the real ledger.
+`a_receiver_that_stops_cleanly_amid_a_delivery_and_an_outage_forfeits_nothing` in `tests/cli/writes/faults.rs`.

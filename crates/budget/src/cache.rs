@@ -314,10 +314,18 @@ impl<W> Budget<W> {
 
     /// Whether the ledger has confirmed that the run holds nothing.
     pub fn is_settled(&self) -> bool {
+        self.is_logged(Line::is_settled)
+    }
+
+    /// Whether ending the run would forfeit only the units of operations that are still under way.
+    pub fn has_given_back(&self) -> bool {
+        self.is_logged(Line::has_given_back)
+    }
+
+    fn is_logged(&self, fact: fn(&Line<W>, u64) -> bool) -> bool {
         let logged = self.exchange.logged();
         self.ended
-            || (self.last_batch <= logged
-                && self.lines.values().all(|line| line.is_settled(logged)))
+            || (self.last_batch <= logged && self.lines.values().all(|line| fact(line, logged)))
     }
 
     /// Does what has fallen due, and returns a batch if one should be sent now.
@@ -339,12 +347,21 @@ impl<W> Budget<W> {
     }
 
     /// The batches that settle a closed run under any leader, however late they come. The run
-    /// must send no other after them.
+    /// must send no other after them. They charge the operations that are still under way, so
+    /// they may be sent only once those can have no further effect.
     pub fn last_batches(&mut self, now: Time) -> Vec<Batch> {
         assert!(self.closed.is_some(), "only a run that serves no more has last totals");
+        // A line renounces the grants that it has not heard of only if it holds nothing.
+        for Line { account, .. } in self.lines.values_mut() {
+            (0..account.taken()).for_each(|_| account.serve());
+        }
         self.report_again(now, Lost::Notices);
         let count = self.queue.len().div_ceil(limits::BATCH_LINES).max(1);
-        (0..count).map(|_| self.next_batch(now, limits::BATCH_LINES, true)).collect()
+        let batches = (0..count).map(|_| self.next_batch(now, limits::BATCH_LINES, true)).collect();
+        // A unit that is settled from now on finds no line, and so is not settled twice.
+        self.lines.clear();
+        self.by_leaf.clear();
+        batches
     }
 
     /// Reports the first lines of the queue, `most` at most.

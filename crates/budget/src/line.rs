@@ -332,9 +332,14 @@ impl<W> Line<W> {
 
     /// Whether the ledger is known to have no record of the line, and the leader no request.
     pub fn is_settled(&self, logged: u64) -> bool {
+        self.account.taken() == 0 && self.has_given_back(logged)
+    }
+
+    /// The same, but for the units that are taken.
+    pub fn has_given_back(&self, logged: u64) -> bool {
         let LastReport { sequence, in_doubt, refused, settled, need, .. } = self.told;
-        let granted = self.account.totals().granted;
-        sequence <= logged && !in_doubt && !refused && settled == granted && need <= granted
+        let (granted, known) = (self.account.totals().granted, settled + self.account.taken());
+        sequence <= logged && !in_doubt && !refused && known == granted && need <= granted
     }
 
     /// Gives back what the line should not keep.

@@ -179,6 +179,28 @@ fn a_put_outlasts_a_restart_of_its_receiver_and_gives_up_on_one_that_stays_away(
 }
 
 #[test]
+fn a_receiver_that_stops_cleanly_amid_a_delivery_and_an_outage_forfeits_nothing() {
+    let cluster = receiving(0);
+    let (cap, grantors) = (grant(&cluster, "1000"), ["grantor-1", "grantor-2", "grantor-3"]);
+    assert_eq!(put(&cluster, &cap, "frame", "out/1").code, 0);
+    let Some(mut strace) = inject(&cluster, "renameat2:signal=STOP:when=1", Some("reel/out"))
+    else {
+        return skip("strace, and leave to attach it");
+    };
+    let line = format!("put {cap} local --path out/2");
+    let mut writer = Process::spawn(&mut cluster.agent(1).command(&line));
+    eventually("the file has its name", || cluster.path("reel/out/2").exists().then_some(()));
+    grantors.into_iter().for_each(|node| cluster.pause(node));
+    strace.stop();
+    cluster.signal("admin", Signal::CONT);
+    cluster.stop("admin");
+    writer.kill();
+    grantors.into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    cluster.restart("admin");
+    assert_eq!(cluster.admin().settled(&cap)["forfeited"], 0);
+}
+
+#[test]
 fn a_full_or_missing_disk_gives_exit_6_and_leaves_no_part_of_a_file() {
     let cluster = Cluster::with(0, 1);
     let disk = Disk::mount(&cluster, "reel");

@@ -114,3 +114,38 @@ fn a_line_that_was_refused_and_then_parked_is_not_forgotten() {
     cluster.pass(100 * MS);
     assert_eq!((cluster.units(0).free, cluster.units(0).outstanding), (1, 0));
 }
+
+#[test]
+fn a_deaf_run_that_stops_amid_an_operation_gives_back_even_the_grants_that_it_never_heard() {
+    for unheard_reads in [0, 10, 40, 200] {
+        let mut world = World::with_reserves(1, 100_000, MS);
+        world.stream(0, 800, 200);
+        let (now, leaf) = (world.now, world.leaf);
+        let unit = world.peers[0].budget.take(now, leaf, || now).unwrap().unwrap();
+        world.peers[0].deaf = true;
+        world.stream(0, 800, unheard_reads);
+        world.peers[0].budget.close(world.now, Refusal::NoPeer);
+        world.pass(IDLE);
+        assert!(!world.peers[0].budget.has_given_back());
+        world.send_last_batches(0);
+        world.peers[0].budget.spend(world.now, unit);
+        world.pass(IDLE);
+        assert_eq!((world.on_peers(), world.units().served), (0, world.served() as u64 + 1));
+    }
+}
+
+#[test]
+fn a_run_that_is_heard_may_end_though_an_operation_is_stuck() {
+    let mut world = World::with_reserves(1, 100_000, MS);
+    world.stream(0, 800, 200);
+    let (now, leaf) = (world.now, world.leaf);
+    let _stuck = world.peers[0].budget.take(now, leaf, || now).unwrap().unwrap();
+    world.peers[0].budget.close(now, Refusal::NoPeer);
+    assert!(!world.peers[0].budget.has_given_back());
+    for _ in 0..300 {
+        world.pass(10 * MS);
+        let budget = &world.peers[0].budget;
+        assert!(budget.has_given_back() && !budget.is_settled());
+        assert_eq!(world.on_peers(), 1);
+    }
+}

@@ -106,6 +106,13 @@ impl World {
         budget.resynchronise(self.now, None);
     }
 
+    /// The device's next start sends the last batches of its closed run.
+    pub fn send_last_batches(&mut self, peer: usize) {
+        let Peer { budget, up, mute, .. } = &mut self.peers[peer];
+        up.extend(budget.last_batches(self.now).into_iter().map(|batch| (self.now, batch)));
+        *mute = true;
+    }
+
     pub fn read(&mut self, peer: usize) {
         let now = self.now;
         if let Some(taken) = self.peers[peer].budget.take(now, self.leaf, || now) {
