@@ -235,6 +235,17 @@ fn up_finishes_admitting_a_device_that_joined_just_before_an_interruption() {
 }
 
 #[test]
+fn a_key_that_no_grantor_had_is_not_called_removed_but_a_removal_can_be_repeated() {
+    let cluster = Cluster::with(0, 0);
+    let [stranger, member] = ["stranger", "grantor-3"].map(|it| cluster.device(it).ok("id"));
+    for _ in 0..2 {
+        let why = cluster.admin().refused(3, &format!("grantor remove {stranger}"));
+        assert!(why.contains("all its members stay"), "{why}");
+        cluster.admin().ok(&format!("grantor remove {member}"));
+    }
+}
+
+#[test]
 fn a_removed_grantor_leaves_its_home_usable_for_a_device_and_stays_removed() {
     let cluster = Cluster::with(0, 0);
     let (shared, log) = (cluster.device("grantor-3"), cluster.path("homes/grantor-3/log"));

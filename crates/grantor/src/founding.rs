@@ -92,7 +92,8 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
 }
 
 /// Removes a grantor for good, unless that would leave no working majority. Returns once its
-/// tombstone has committed, whether or not the key was still a member. Safe to repeat.
+/// tombstone has committed, whether or not the key was still a member. Safe to repeat. A key that
+/// the group does not know gets its tombstone too, and then [`Refusal::NoSuchName`].
 pub async fn remove(group: &Group, member: DeviceId) -> Result<(), Refusal> {
     group.call(Call::RemoveGrantor(member)).await.map(drop)
 }

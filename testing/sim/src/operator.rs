@@ -78,6 +78,12 @@ impl World {
         if let Some(call) = pending.call.take_if(|call| call.is_finished()) {
             match call.now_or_never().and_then(Result::ok) {
                 Some(Ok(())) => return self.on_changed(pending.change),
+                // The addition never reached the log. The key is barred all the same.
+                Some(Err(Refusal::NoSuchName(_)))
+                    if matches!(pending.change, Change::Abandon(_)) =>
+                {
+                    return self.on_changed(pending.change);
+                }
                 Some(Err(refusal)) => self.on_change_refused(&mut pending, &refusal),
                 None => {}
             }

@@ -119,7 +119,13 @@ impl Replica {
         if stage != Some(Stage::Tombstone) {
             self.record(removal(Stage::Tombstone)).await?;
         }
-        Ok(())
+        // A mistyped key must not pass for the removal of the grantor that was meant.
+        address.map(drop).ok_or_else(|| {
+            Refusal::NoSuchName(format!(
+                "the key {device} is now barred, but the group knows no such grantor, so all its \
+                 members stay; `countdown status` lists them"
+            ))
+        })
     }
 
     /// Refuses unless the other voters can go on alone. Only one that has stored the change's

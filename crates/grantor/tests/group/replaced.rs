@@ -300,7 +300,8 @@ async fn a_removed_member_that_knows_no_current_address_is_told_too() {
 async fn a_key_that_is_no_member_can_be_removed_and_is_then_never_added() {
     let (mut cluster, group) = Cluster::founded(3).await;
     let outsider = cluster.another().await;
-    remove(&group, key(&cluster, outsider)).await.unwrap();
+    let unknown = remove(&group, key(&cluster, outsider)).await.unwrap_err();
+    assert!(unknown.to_string().contains("is now barred"), "{unknown}");
     let [leader] = cluster.by_role().await;
     cluster.kill(leader).await;
     let refusal = add(&group, cluster.members[outsider].endpoint.clone()).await.unwrap_err();
