@@ -13,6 +13,7 @@ use countdown_model::portal::Portal;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{Rights, require_kind};
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
+use futures::future::try_join_all;
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -24,6 +25,9 @@ use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, count, small_count, with_whole_sequences};
 use crate::outlet::{self, Unwritten};
 use crate::output::{Output, counted, number, table};
+
+/// How many holders a dry run looks up together.
+const HOLDERS_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Grant {
@@ -136,7 +140,7 @@ impl Grant {
             let grant = async |issue| client.grant_writes(self.share.clone(), rights, issue).await;
             return self
                 .wanted
-                .conclude(&client, Issue { scope, ..issue }, None, grant, context.out)
+                .conclude(&client, (Issue { scope, ..issue }, None), None, grant, context.out)
                 .await;
         }
         let root = match &self.version {
@@ -268,7 +272,7 @@ impl Grant {
             let granted = grant(issue).await.inspect_err(|it| self.on_refused(it));
             granted.inspect(|_| self.may_be_made.store(true, Relaxed))
         };
-        self.wanted.conclude(client, issue, measure, grant, context.out).await
+        self.wanted.conclude(client, (issue, None), measure, grant, context.out).await
     }
 
     /// Only the ledger says that no peer holds a version. Other failures may hide a grant that was made.
@@ -311,7 +315,8 @@ impl Delegate {
             None if self.pin => client.delegate_pinned(parent, issue, self.pooled).await,
             None => client.delegate(parent, issue, self.pooled).await,
         };
-        self.wanted.conclude(&client, issue, measure, delegate, context.out).await
+        let payer = (!self.pooled).then_some(parent);
+        self.wanted.conclude(&client, (issue, payer), measure, delegate, context.out).await
     }
 }
 
@@ -379,11 +384,12 @@ impl Wanted {
         self.reads.or(self.writes).is_none() || self.dry_run
     }
 
-    /// Prints the plan, or else issues and prints the ids. `measure` is there if sizes are needed.
+    /// Prints the plan, or else issues and prints the ids. `measure` is there if sizes are needed,
+    /// and `parent` if the count is taken from one.
     async fn conclude(
         &self,
         client: &Client,
-        mut issue: Issue,
+        (mut issue, parent): (Issue, Option<CapId>),
         measure: Option<Measure>,
         send: impl AsyncFnOnce(Issue) -> Result<Vec<CapId>, Refusal>,
         out: Output,
@@ -391,7 +397,8 @@ impl Wanted {
         if let Some(measure) = measure {
             issue.reads = self.reads_for(client, &issue.to, measure.reads).await?;
             if self.dry_run {
-                return print_plan(measure, issue.reads, out);
+                print_plan(measure, issue.reads, out)?;
+                return require_feasible(client, parent, &issue).await;
             }
         }
         // Nobody could use or revoke a capability whose id was never written.
@@ -454,6 +461,22 @@ impl AsLink {
         }
         Ok(())
     }
+}
+
+/// A dry run fails for an unknown holder, and for a count that `parent` cannot cover.
+async fn require_feasible(client: &Client, parent: Option<CapId>, issue: &Issue) -> Result<()> {
+    for holders in issue.to.chunks(HOLDERS_AT_ONCE) {
+        // Any member may ask this, and it is refused for a name that nobody has.
+        try_join_all(holders.iter().map(|it| client.reach_over(it.clone()))).await?;
+    }
+    let Some(parent) = parent else { return Ok(()) };
+    let parent = client.show(parent).await?;
+    let (asked, free) = (issue.reads.saturating_mul(issue.to.len() as u64), parent.reads_left);
+    // The children of a pooled capability are pooled, and so take nothing.
+    if !parent.pooled && asked > free {
+        Err(Refusal::TooFewLeft { asked, free })?;
+    }
+    Ok(())
 }
 
 /// The result of `--dry-run`.

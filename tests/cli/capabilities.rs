@@ -122,6 +122,29 @@ fn cat_costs_one_unit_for_each_mib_and_nothing_more() {
 }
 
 #[test]
+fn a_dry_run_fails_as_the_command_would_for_an_unknown_holder_or_too_large_a_count() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 9)]);
+    let cap = cluster.grant(100);
+    let pooled = cluster.agent(1).ok(&format!("delegate {cap} --to agent-1 --reads 9 --pooled"));
+    for (by, line, code) in [
+        ("admin", "grant reel --to agnet-1 --reads 9".into(), 3),
+        ("admin", "grant reel --to team:absent --passes 1".into(), 3),
+        ("agent-1", format!("delegate {cap} --to agnet-2 --reads 9"), 3),
+        ("agent-1", format!("delegate {cap} --to agent-2 --reads 101"), 5),
+        ("agent-1", format!("delegate {cap} --to agent-1 --to agent-2 --reads 60"), 5),
+        ("agent-1", format!("delegate {cap} --to agent-2 --reads 101 --pooled"), 0),
+        ("agent-1", format!("delegate {pooled} --to agent-2 --reads 101"), 0),
+        ("agent-1", format!("delegate {cap} --to agent-2 --reads 90"), 0),
+    ] {
+        for line in [format!("{line} --dry-run"), line] {
+            let ran = cluster.device(by).run(&line);
+            assert_eq!(ran.code, code, "{line}: {}", ran.stderr);
+        }
+    }
+}
+
+#[test]
 fn passes_are_enough_to_list_and_read_the_scope_that_many_times() {
     let cluster = Cluster::new();
     let frames: Vec<String> = (1..=9).map(|n| format!("a/sh010/p.{n:04}.exr")).collect();
