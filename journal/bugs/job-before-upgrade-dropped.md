@@ -1,6 +1,6 @@
 # What a job had added under release 0.4 was dropped after the upgrade
 
-Area: publishing. State: limit.
+Area: publishing. State: fixed.
 
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
@@ -30,7 +30,7 @@ The cost falls only on such a version. A folder of 0.4 is refused a change to a 
 
 The other folders' files were first marked as never read, so that a job's folder could redo them. But the main folder cannot be told from a job's, and its edit of a stale frame then replaced the job's retake.
 
-## Still open
+## A job's deletion
 
-A file that a job deleted under 0.4 returns with the main folder. That release kept only the last version, in which the name is absent just as a new file's is. Earlier versions may be pruned,
-and going by dates would refuse every delivery that keeps its own. The manual states that as a limit.
+A file that a job deleted under 0.4 used to return with the main folder. `share` now refuses a new file where no record shows whether it was withdrawn.
+`a_file_that_a_job_deleted_under_release_0_4_stays_deleted` in `crates/content/tests/content/publishing.rs` checks that. The real program refused it too, with and without a `prune`, in homes of release 0.5 whose `bases` were erased. Release 0.4 itself was not run.

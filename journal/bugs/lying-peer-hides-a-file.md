@@ -1,6 +1,6 @@
 # One lying peer could hide a file
 
-Area: reading. State: limit.
+Area: reading. State: open.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Shares that a restore by release 0.4 mixed up stay so
 
-Area: restore. State: limit.
+Area: restore. State: open.
 
 ## Found by
 

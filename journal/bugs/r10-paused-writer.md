@@ -1,8 +1,8 @@
 # Half of another user's file was published after a pause of 4 s
 
-Area: watching. State: limit.
+Area: watching. State: fixed.
 
-A plain `share` now [waits for the rest](../rest-or-lease.md), and its test is in `tests/cli/finished_files.rs`. A longer pause is a [stated limit](../../docs/watching.md#limits).
+A plain `share` now [waits for the rest](../rest-or-lease.md), and its test is in `tests/cli/finished_files.rs`. A longer pause is [an open bug](reopened-file-published-half.md).
 
 ## Found by
 

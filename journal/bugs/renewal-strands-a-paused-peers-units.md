@@ -8,7 +8,7 @@ An independent tester of the core, as a lead.
 
 ## How it showed
 
-A grant was renewed beside a paused peer. The peer woke, and gave 48 units back. Neither id could use them. The tester lost 636. `renew` says how many the new id lacks, and `top-up` adds them.
+A grant was renewed beside a paused peer. The peer woke, and gave 48 units back. Neither id could use them. The tester lost 636, and 12 of a link's 25 beside a healthy peer. `renew` says how many the new id lacks, and `top-up` adds them.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A text read lost bytes when it was repeated after a top-up
 
-Area: python. State: limit.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -26,4 +26,4 @@ Every read of an open file passes one `Guard`. It goes back to the start of a re
 
 A subclass of `TextIOWrapper` that seeks back. `fsspec.open` makes its own wrapper, and users make theirs, so it would have mended one of three.
 
-Layers that someone else puts on were [mended later](gzip-read-skips-bytes.md). Still open: a compiled or third-party layer that the program itself puts on, and that calls plain `read` or `readinto`.
+Layers that someone else puts on were [mended later](gzip-read-skips-bytes.md). [Still open](foreign-layer-skips-after-a-refusal.md): a compiled or third-party layer that the program itself puts on, and that calls plain `read` or `readinto`.

@@ -6,8 +6,9 @@ use countdown_client::Client;
 use countdown_model::Hash;
 use countdown_model::command::Version;
 use countdown_model::limits::FOLLOWED_VERSIONS;
+use rustix::process::{Signal, kill_process};
 
-use crate::common::{Cluster, Process, Ran, eventually, noise, write};
+use crate::common::{Cluster, Process, Ran, eventually, noise, pause, write};
 use crate::gateway::Reply;
 use crate::one_version::publish;
 use crate::true_copies::shell;
@@ -114,4 +115,38 @@ fn a_folder_that_was_never_listed_outlasts_its_version_only_if_nothing_in_it_cha
             assert!(why.contains(reason) && !why.contains("was replaced"), "{why}");
         }
     }
+}
+
+/// The gateway learns of the next version only after the prune.
+fn pruned_at_once() -> (Cluster, Process) {
+    let cluster = Cluster::new();
+    cluster.share(&FILES);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9k --follow");
+    let gateway = cluster.agent(1).start(&format!("gateway {cap} --pin"));
+    pause(gateway.pid());
+    publish(&cluster, CHANGE);
+    prune(&cluster);
+    kill_process(gateway.pid(), Signal::CONT).unwrap();
+    (cluster, gateway)
+}
+
+#[test]
+fn a_prompt_prune_leaves_the_right_bytes_or_the_true_reason() {
+    let (cluster, gateway) = pruned_at_once();
+    for path in ["plate", "shot/in/f", "note", "shot/out/new", "?list"] {
+        let reply = get(&cluster, &gateway, path);
+        if reply.body != noise(path, 9) {
+            let why = String::from_utf8_lossy(&reply.body);
+            assert_eq!(reply.outcome(), (502, "replaced"), "{path}: {why}");
+            assert!(why.contains("`prune`") && !why.contains("was replaced"), "{path}: {why}");
+        }
+    }
+}
+
+/// An open bug: see `journal/bugs/prompt-prune-refuses-unchanged-files.md`.
+#[test]
+#[should_panic = "an unchanged file is refused"]
+fn unchanged_files_outlast_a_prompt_prune() {
+    let (cluster, gateway) = pruned_at_once();
+    assert_eq!(get(&cluster, &gateway, "plate").status, 200, "an unchanged file is refused");
 }

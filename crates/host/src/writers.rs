@@ -253,12 +253,22 @@ mod tests {
             kill_process(pid, Signal::CONT).unwrap();
             std::thread::sleep(Duration::from_millis(1));
         }
-        let began = Instant::now();
-        fs::write(&path, "saved").unwrap();
-        let took = began.elapsed();
+        // On a busy machine both processes also wait for a processor, which does not count.
+        let queued = || -> Duration {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            let threads = threads.map(|it| it.path()).chain(["/proc/thread-self".into()]);
+            let figures = threads.flat_map(|it| fs::read_to_string(it.join("schedstat")));
+            figures
+                .flat_map(|it| it.split(' ').nth(1)?.parse().ok())
+                .map(Duration::from_nanos)
+                .sum()
+        };
+        let (queued_before, began) = (queued(), Instant::now());
+        File::options().write(true).open(&path).unwrap();
+        let took = (began.elapsed() + queued_before).saturating_sub(queued());
         asker.kill().unwrap();
         asker.wait().unwrap();
-        assert!(took < Duration::from_secs(20), "the kernel ends a lease after 45 s: {took:?}");
+        assert!(took < Duration::from_secs(2), "the kernel ends a lease after 45 s: {took:?}");
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use rustix::fs::Dir;
+use rustix::fs::{Dir, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
@@ -181,6 +181,36 @@ fn an_open_file_is_read_from_its_publisher_after_a_rename() {
         file.read_to_end(&mut bytes).ok().map(|_| bytes)
     });
     assert!(read == [Some(noise(names[0], 3 * MIB)), Some(noise(names[1], 3 * MIB)), None]);
+}
+
+#[test]
+fn a_file_that_was_begun_is_read_to_its_end_after_a_rename() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("wip/cut", 9_000_000)]);
+    let mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
+    let (mut file, mut bytes) = (File::open(mount.path("wip/cut")).unwrap(), vec![0; 10]);
+    file.read_exact(&mut bytes).unwrap();
+    publish(&cluster, "mv wip final");
+    eventually("the publisher has closed the file", || {
+        let open = fs::read_dir(format!("/proc/{}/fd", cluster.pid("admin"))).unwrap().flatten();
+        open.flat_map(|it| fs::read_link(it.path())).all(|it| !it.ends_with("cut")).then_some(())
+    });
+    file.read_to_end(&mut bytes).unwrap();
+    assert!(bytes == noise("wip/cut", 9_000_000));
+}
+
+#[test]
+fn a_file_that_nobody_has_open_keeps_its_inode_through_a_snapshot() {
+    let cluster = mirrored(&[("plate", 9)]);
+    let mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
+    // The mount never hears of this. It only keeps a kernel that is short of memory from forgetting.
+    let _known = rustix::fs::open(mount.path("plate"), OFlags::PATH, Mode::empty()).unwrap();
+    let before = fs::metadata(mount.path("plate")).unwrap().ino();
+    publish(&cluster, "ln plate ../snapshot; echo > new");
+    await_name(&cluster, "mnt/new");
+    assert_eq!(fs::metadata(mount.path("plate")).unwrap().ino(), before);
+    // An `open` asks the mount, whatever the kernel has cached.
+    assert_eq!(File::open(mount.path("plate")).unwrap().metadata().unwrap().ino(), before);
 }
 
 #[test]

@@ -845,6 +845,18 @@ fn it_is_refused_if_the_home_lacks_the_version_that_was_fetched() {
 }
 
 #[test]
+fn a_file_that_a_job_deleted_under_release_0_4_stays_deleted() {
+    let mut show = Show::of("a/cut=1 a/plate=1 b/own=1");
+    show.copy("main", "job");
+    assert_eq!(show.work(ANN, "job a", "a/cut=").unwrap(), "a/plate=1 b/own=1");
+    show.forget_traces();
+    as_release_0_5_left_it(&show, "main");
+    fs::remove_file(show.path("ann/shares/reel/bases")).unwrap();
+    assert_eq!(show.share(ANN, "main").unwrap_err(), "a/cut");
+    assert_eq!(show.files(), "a/plate=1 b/own=1");
+}
+
+#[test]
 fn a_folder_of_an_earlier_release_goes_on_and_its_old_copy_deletes_nothing() {
     for (change, folder) in [("nothing", "main"), ("renamed", "new"), ("release 0.4", "main")] {
         let mut show = Show::of("a/cut=1 a/plate=1 b/cut=1");
