@@ -16,7 +16,7 @@ A dry run measured the paths, and asked the ledger nothing about the rest.
 
 ## Fix
 
-It prints its figures, and then looks up each holder and what the parent has left.
+It prints its figures, and then looks up each holder and what the parent has left. A first version also refused a dry run that named no count, which only measures: `python/tests/test_passes.py` makes one.
 
 It still checks no quota or limit on leaves, and passes a holder that was removed. A query that rehearses the whole command would cover those, but needs a new message on the wire.
 

@@ -398,6 +398,8 @@ impl Wanted {
             issue.reads = self.reads_for(client, &issue.to, measure.reads).await?;
             if self.dry_run {
                 print_plan(measure, issue.reads, out)?;
+                // With no count given, it only measures.
+                let parent = parent.filter(|_| self.reads.or(self.passes).is_some());
                 return require_feasible(client, parent, &issue).await;
             }
         }
