@@ -1,6 +1,6 @@
 # `get --delete --replace` leaves a withdrawn file in the folder that published it
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/get.md says that `get --delete` brings such a folder to the newest version,
 
 ## Fix
 
-None has been tried.
+`get --delete` also reads the record of a folder that publishes. It names the recorded files that the version lacks, lists them under `left`, and says to move them away. The folder has then caught up.
+
+Deleting them was weighed and dropped. `get` deletes only what it wrote, and a file also leaves a version by another owner's exclude, an `unshare` or a restore. The folder may then have the only original.
 
 ## Test
 
-`scripts/known-bugs/operator/first-folder-never-catches-up.py` is expected to fail.
+`a_fetch_names_the_withdrawn_file_that_keeps_its_first_folder_from_sharing` in `tests/cli/restore/sharing_again.rs`.

@@ -1,6 +1,6 @@
 # `mirror list` forgets later work once its mirror publishes
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/backups.md says that the mirror keeps such a copy aside, and that `mirror l
 
 ## Fix
 
-None has been tried.
+Once a restored share has been shared again, `mirror list` asks its publisher and each unfinished mirror for later work.
+
+A first fix missed a share whose only mirror is its publisher, since `mirror list` with no name skipped such shares. It now reads the mirrors of every restored share, which costs two questions for each.
 
 ## Test
 
-`scripts/known-bugs/operator/publishers-later-work-is-not-listed.py` is expected to fail.
+`a_former_publisher_keeps_the_later_work_that_it_mirrored` in `tests/cli/restore/later_work.rs`.

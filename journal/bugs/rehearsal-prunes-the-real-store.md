@@ -1,6 +1,6 @@
 # A rehearsal's `prune` or `unshare` deletes the real mirror's files
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,12 @@ Both homes lead to one store. A store is told from another device's, but not fro
 
 ## Fix
 
-None has been tried.
+A store outside a home records that home's path in `.countdown-store/home`. While that home leads to the store, a home of another group treats the store as another device's: it deletes nothing there, and refuses to copy into it. A real restore moves the recorded home itself, so it needs no further step.
+
+Recording the group was weighed and dropped, since a real restore changes the group just as a rehearsal does. Refusing the link in `grantor restore` would miss the homes that get `group.json` by hand.
+
+A store of release 0.6 is protected once its own `serve` has run. A rehearsal on another machine that reaches the disk but not the first home is not noticed. That needs a network disk, and was not staged. A real restore in a copy of a home, with the first left in place, needs that file deleted, as `mirror list` says.
 
 ## Test
 
-`scripts/known-bugs/operator/rehearsal-prunes-the-real-store.py` is expected to fail.
+`a_store_behind_a_link_obeys_only_the_group_of_its_own_home` in `tests/cli/restore/rehearsals.rs`.

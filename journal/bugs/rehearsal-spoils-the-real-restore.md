@@ -1,6 +1,6 @@
 # A folder that was last shared in a rehearsal is refused after a real restore
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/backups.md: a folder keeps its record for each group. `return_to_group` bri
 
 ## Fix
 
-None has been tried.
+If the folder's record is a third group's and does not show the backup's version, the first `share` goes back to the record that was kept for the backed-up group, if that one shows it. The third group may have been a real restore of an older backup, so its `--exclude` patterns are carried over.
 
 ## Test
 
-`scripts/known-bugs/operator/rehearsal-spoils-the-real-restore.py` is expected to fail.
+`a_real_restore_goes_by_the_record_from_before_the_rehearsal` in `tests/cli/restore/rehearsals.rs`.

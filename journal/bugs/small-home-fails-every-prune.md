@@ -1,6 +1,6 @@
 # A former publisher with a small disk fails every `prune`
 
-Area: pruning. State: open.
+Area: pruning. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/mirrors.md says that nobody has appointed such a copy, so that `prune` goes
 
 ## Fix
 
-None has been tried.
+A copy that nobody appointed gives up its pruned versions and its tree, once another copy is confirmed, even if the newest version will not fit. It then answers that it has pruned.
+
+Not waiting for it at all was weighed and dropped: `prune` would exit 0 while the laptop's tree kept the pruned files.
 
 ## Test
 
-`scripts/known-bugs/operator/small-home-fails-every-prune.py` is expected to fail.
+`a_prune_frees_a_small_home_and_does_not_wait_for_its_copy` in `tests/cli/mirror_upkeep/limits.rs`.

@@ -1,6 +1,6 @@
 //! `get`: downloads a version, or keeps a copy current.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -67,14 +67,29 @@ impl Get {
             return super::issue::print_plan(inventory.measure(), inventory.reads(), out);
         }
 
-        let stop = stop_signal()?;
+        let (stop, mut originals) = (stop_signal()?, Vec::new());
         let updated = if self.delete {
+            originals = self.shared_files_missing_from(&capability, &inventory).await?;
             drop(inventory);
             copy.update(&capability, downloading(out), stop).await
         } else {
             copy.download(&capability, inventory, downloading(out), stop).await
         };
-        let updated = complete(updated, &mut copy, self.adopt, out)?;
+        let mut updated = complete(updated, &mut copy, self.adopt, out)?;
+        let named = HashSet::<_>::from_iter(&updated.left);
+        originals.retain(|it| {
+            !named.contains(it)
+                && self.dest.join(it).symlink_metadata().is_ok_and(|it| !it.is_dir())
+        });
+        if let Some(path) = originals.first() {
+            out.note(format_args!(
+                "{} left the share, such as `{}`. They stay, as they may be your originals; move \
+                 them away to bring this folder up to date",
+                counted(originals.len() as u64, "name"),
+                escape(path)
+            ));
+        }
+        updated.left.extend(originals);
         updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
         let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
         let value = if has_changes || !updated.untouched.is_empty() || !updated.spared.is_empty() {
@@ -83,6 +98,29 @@ impl Get {
             json!(updated.progress)
         };
         out.result(&value, summary(&updated))
+    }
+
+    /// The files that a destination which publishes has recorded, and that `inventory` lacks. The copy's own
+    /// record knows only those that it has met.
+    async fn shared_files_missing_from(
+        &self,
+        capability: &Capability,
+        inventory: &Inventory,
+    ) -> Result<Vec<String>> {
+        if inventory.unlisted.is_some() || !self.dest.join(RECORD_FOLDER).is_dir() {
+            return Ok(Vec::new());
+        }
+        let record = capability.base_record(&self.dest).await?.filter(|it| it.has_been_shared());
+        let Some(record) = record else { return Ok(Vec::new()) };
+        let held = capability.terms().await?.scope;
+        let listed = inventory.scope.as_ref().unwrap_or(&held);
+        let files = inventory.files.iter().map(|it| &it.0);
+        let present = HashSet::<_>::from_iter(files.chain(inventory.links.iter().map(|it| &it.0)));
+        // The download reports a record that cannot be used.
+        let recorded = record.shared_files(listed).unwrap_or_default().into_iter();
+        let missing =
+            recorded.filter(|it| held.covers(it) && listed.covers(it) && !present.contains(it));
+        Ok(missing.map(|it| it.as_str().into()).collect())
     }
 
     /// Like [`watch`], its start waits out whatever is not the fault of its command or capability.

@@ -164,13 +164,17 @@ async fn add(
         // These peers may have the last copy, and can list it only once they are appointed.
         Err(error) if wait && is_unlisted(&error) && are_new().await? => {
             context.out.note("no serving peer can list those paths, so they are taken as typed");
-            appoint(context, &client, (&share, &peers), asked.scope.clone(), wait).await?;
+            let appointed =
+                appoint(context, &client, (&share, &peers), asked.scope.clone(), wait).await;
             let checked = check().await;
             // With mistyped paths, the next prune would delete the right ones.
             for peer in peers.iter().filter(|_| checked.is_err()) {
-                client.dismiss(share.clone(), peer.clone()).await?;
+                let dismissed = client.dismiss(share.clone(), peer.clone()).await;
+                if appointed.is_ok() {
+                    dismissed?;
+                }
             }
-            checked?
+            appointed.and(checked)?
         }
         checked => checked?,
     };
@@ -439,8 +443,12 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
         Some(name) => vec![client.share(name.clone()).await?],
         None => client.visible_shares().await?,
     };
-    let mirrored =
-        views.iter().filter(|it| only.is_some() || !it.appointments.is_empty() || it.on_demand > 0);
+    let mirrored = views.iter().filter(|it| {
+        only.is_some()
+            || !it.appointments.is_empty()
+            || it.on_demand > 0
+            || !it.ancestors.is_empty()
+    });
     let shares = mirrored.map(|it| it.name.clone());
     let (mut mirrors, mut caches) = (Vec::new(), Vec::new());
     for share in shares {
@@ -458,6 +466,14 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
         BTreeSet::from_iter(views.iter().filter(|it| !it.ancestors.is_empty()).map(|it| &it.name));
     stream::iter(publishers.iter().filter(|it| restored.contains(&it.share)))
         .for_each_concurrent(MIRRORS_ASKED_AT_ONCE, |it| note_set_aside(&client, it, context.out))
+        .await;
+    let shared_again = views.iter().filter(|it| it.unconfirmed.is_none()).map(|it| &it.name);
+    let shared_again = &BTreeSet::from_iter(shared_again) & &restored;
+    let unfinished = publishers.iter().chain(mirrors.iter().filter(|it| !it.is_complete()));
+    stream::iter(unfinished.filter(|it| shared_again.contains(&it.share)))
+        .for_each_concurrent(MIRRORS_ASKED_AT_ONCE, |it| {
+            note_work_in_store(&client, it, context.out)
+        })
         .await;
     let names: BTreeSet<_> = mirrors.iter().map(|mirror| &mirror.peer).collect();
     let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
@@ -515,14 +531,27 @@ async fn note_unlisted_work(
     for of in asked.take(if myself.admin { 1 } else { usize::MAX }) {
         for (peer, share) in countdown_mirror::find_later_work(client, &of.name).await? {
             if !mirrors.iter().any(|it| (&it.peer, &it.share) == (&peer, &share)) {
-                out.note(format_args!(
-                    "{peer} holds a version of `{share}` that the restored group does not know, which \
-                     may be later work; see `mirrors/{share}` in its home, and any folder that it has adopted"
-                ));
+                note_later_work(&peer, &share, out);
             }
         }
     }
     Ok(())
+}
+
+/// A mirror sets later work aside only once it has copied the newest version, and a publisher copies none.
+async fn note_work_in_store(client: &Client, mirror: &Appointment, out: Output) {
+    let Appointment { peer, share, endpoint: Some(at), .. } = mirror else { return };
+    let shares = countdown_mirror::ask_one_for_later_work(client, at, share).await;
+    if shares.is_some_and(|it| it.contains(share)) {
+        note_later_work(peer, share, out);
+    }
+}
+
+fn note_later_work(peer: &Name, share: &Name, out: Output) {
+    out.note(format_args!(
+        "{peer} holds a version of `{share}` that the restored group does not know, which may be \
+         later work; see `mirrors/{share}` in its home, and any folder that it has adopted"
+    ));
 }
 
 fn silence(endpoint: &Option<Endpoint>) -> &'static str {

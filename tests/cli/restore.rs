@@ -4,6 +4,7 @@ mod going_on;
 mod identity;
 mod later_work;
 mod moving_over;
+mod rehearsals;
 mod sharing_again;
 mod withdrawals;
 

@@ -497,3 +497,19 @@ fn a_watch_waits_for_another_owners_new_ignore_file_and_says_so() {
     await_bytes(&cluster, "shot/e", "new");
     assert_eq!(published(&cluster, "shot/e.key"), None);
 }
+
+#[test]
+fn a_watch_that_was_idle_through_an_unshare_stays_out_of_the_next_share() {
+    let cluster = Cluster::with(0, 1);
+    let admin = cluster.admin();
+    write(cluster.path("reel/bid"), "private");
+    let mut watch = admin.start("share reel --name reel --watch");
+    write(cluster.path("reel/cut"), "private too");
+    eventually("the watch has published again", || published(&cluster, "cut"));
+    admin.ok("unshare reel --revoke");
+    write(cluster.path("next/cut"), "another show");
+    admin.ok("share next --name reel");
+    write(cluster.path("reel/notes"), "private notes");
+    assert_eq!(eventually("the watch ends", || watch.exit_code()), 4);
+    assert_eq!(published(&cluster, "notes"), None);
+}

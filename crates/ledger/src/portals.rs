@@ -1,6 +1,6 @@
 //! Starting portals, making links, and recording their deliveries. See [`countdown_model::portal`].
 
-use countdown_catalogue::portals::LinkRow;
+use countdown_catalogue::portals::{LinkRow, LinkRows};
 use countdown_model::command::Done;
 use countdown_model::portal::{FILES_PER_CALL, Portal, SentFile, TEXT_BYTES};
 use countdown_model::query::{AuditAction, CapView};
@@ -71,6 +71,20 @@ impl Ledger {
             }
         }
         Ok(Done::Ok)
+    }
+
+    /// The row of a link's grant takes its label from the live link, which a `restored` ledger lacks.
+    pub(crate) fn link_rows_for(&self, restored: &Self) -> LinkRows {
+        let mut rows = self.link_rows.clone();
+        for (slot, cap) in self.caps.records().filter(|_| !self.replays_format7()) {
+            if let Some(label) = self.links.label(self.caps.id(slot)).cloned()
+                && let Some(row) = restored.audit.row(cap.audit_row)
+                && rows.get(cap.audit_row).is_none()
+            {
+                rows.add(row.by, cap.audit_row, LinkRow { label, sent: None });
+            }
+        }
+        rows
     }
 
     fn record_link(&mut self, call: &Call, slot: Slot, details: LinkRow) {

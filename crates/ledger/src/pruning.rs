@@ -94,6 +94,12 @@ impl Ledger {
             )));
         }
         self.pruning.ended.insert(share);
+        if !self.replays_format7() {
+            // The next share of this name may be of another folder. The revocation below takes their units back.
+            for device in Vec::from_iter(self.receivers.of(share).map(|it| it.0)) {
+                self.end_receiving(call, share, device);
+            }
+        }
         self.close_shares(call, &[share], Ends::OnDemand);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Unshared) });

@@ -67,7 +67,11 @@ impl Ledger {
         rights: Rights,
         issue: &Issue,
     ) -> Result<Done, Refusal> {
-        let newest = self.newest_edition(self.shares.named(name)?);
+        let share = self.shares.named(name)?;
+        if self.shares[share].is_owner(call.by) && !self.replays_format7() {
+            self.require_confirmed(share)?;
+        }
+        let newest = self.newest_edition(share);
         let version = Version { root: rights.root(), ..newest.version };
         self.grant_version(call, name, Edition { version, ..newest }, issue, false)
     }

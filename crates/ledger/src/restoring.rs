@@ -97,7 +97,7 @@ impl Ledger {
         ledger.excludes = self.excludes.clone();
         ledger.write_rows = self.write_rows.clone();
         ledger.portals = self.portals.clone();
-        ledger.link_rows = self.link_rows.clone();
+        ledger.link_rows = self.link_rows_for(&ledger);
         if group == self.group {
             ledger.receivers = self.receivers.clone();
         }

@@ -56,6 +56,7 @@ fn findings(
 ) -> Result<Vec<(Hash, Finding)>, Refusal> {
     let (mut survey, mut findings) = (read.map(Survey::reading).unwrap_or_default(), Vec::new());
     let mut is_prepared = false;
+    holding.own.record_home();
     for (of, claim) in all.iter().flat_map(|of| of.versions.iter().map(move |it| (of, it))) {
         let mut look = || holding.lacking(claim.version.root, &of.scope, &mut survey);
         let mut found = look()?;

@@ -74,6 +74,7 @@ impl Holding<'_> {
     /// release, and the files that this device has shared. A full disk only puts the first off.
     pub fn prepare(&self) -> Result<(), Refusal> {
         self.migrate();
+        self.own.record_home();
         Ok(self.mirrored.take_in_records()?)
     }
 

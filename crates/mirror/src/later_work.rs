@@ -40,12 +40,35 @@ pub async fn ask_for_later_work(
     client: &Client,
     share: &Name,
 ) -> Result<Vec<(Name, Vec<Name>)>, Refusal> {
-    let ask = async |(peer, at): (Name, Endpoint)| match client
-        .ask_peer(&at, share, Upkeep::LaterWork)
-        .await
-    {
-        Ok(FromMirror::Shares(shares)) => vec![(peer, shares)],
-        _ => Vec::new(),
+    let ask = async |(peer, at): (Name, Endpoint)| {
+        Vec::from_iter(ask_one_for_later_work(client, &at, share).await.map(|it| (peer, it)))
+    };
+    Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
+}
+
+/// The same for one peer. `None` if it does not answer.
+pub async fn ask_one_for_later_work(
+    client: &Client,
+    peer: &Endpoint,
+    share: &Name,
+) -> Option<Vec<Name>> {
+    match client.ask_peer(peer, share, Upkeep::LaterWork).await {
+        Ok(FromMirror::Shares(shares)) => Some(shares),
+        _ => None,
+    }
+}
+
+/// Each peer that answers and holds later work on `share`, with the root of its last such version.
+pub async fn roots_of_later_work(
+    client: &Client,
+    share: &Name,
+) -> Result<Vec<(Name, Hash)>, Refusal> {
+    let ask = async |(peer, at): (Name, Endpoint)| {
+        let Ok(FromMirror::Versions(roots)) = client.ask_peer(&at, share, Upkeep::LaterRoot).await
+        else {
+            return Vec::new();
+        };
+        Vec::from_iter(roots.first().map(|root| (peer, *root)))
     };
     Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
 }

@@ -12,6 +12,7 @@ mod calls;
 mod claims;
 mod copying;
 mod disks;
+mod first_home;
 mod further_copies;
 mod gc;
 mod holding;
@@ -46,7 +47,8 @@ use countdown_model::Refusal;
 pub use claims::check_former_copy;
 pub use gc::{Freed, forget, hold_off_pruning, prune};
 pub use later_work::{
-    ask_for_later_work, ask_what_is_set_aside, find_later_work, has_names_of_later_work,
+    ask_for_later_work, ask_one_for_later_work, ask_what_is_set_aside, find_later_work,
+    has_names_of_later_work, roots_of_later_work,
 };
 pub use lost_files::require_not_lost;
 pub use offers::{OtherOffers, offer};

@@ -6,6 +6,7 @@
 //! .countdown-store/                        shows the names of a tree to be the mirror's
 //! .countdown-store/ROOT                    an empty file for each version that the store has had files for
 //! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is
+//! .countdown-store/home                    see `first_home.rs`
 //! ROOT/                                    from release 0.5: what was fetched for that version
 //! ```
 
@@ -23,6 +24,7 @@ use countdown_model::{GroupId, Hash, Name};
 use countdown_wire::Home;
 
 use crate::disks::is_mount_point;
+use crate::first_home::FirstHome;
 use crate::label::Label;
 
 pub(crate) const TREE: &str = "newest";
@@ -129,6 +131,10 @@ impl OwnNames {
         !matches!(self.other_keeper(), Ok(None))
     }
 
+    pub fn is_another_groups(&self) -> bool {
+        self.first_home().is_in_another_group_than(&self.home)
+    }
+
     /// The entries that are named as a version's folder, and are not known to be this device's.
     pub fn doubtful(&self) -> io::Result<Vec<PathBuf>> {
         let roots = &(&roots_in(&self.store)? - &self.marked()?) - self.unmarked()?;
@@ -166,8 +172,22 @@ impl OwnNames {
             // Those would let their devices in again after the next mount.
             self.keepers()?.1.iter().for_each(|mark| drop(fs::remove_file(mark)));
         }
+        self.record_home();
         // Two may have begun at once.
         self.require_no_other_keeper()
+    }
+
+    /// Keeps copies of this home from changing the store once they are in another group.
+    pub fn record_home(&self) {
+        if !self.lies_in_own_home() && !self.is_anothers() {
+            // A full disk gets it later.
+            self.first_home().record(&self.home).ok();
+        }
+    }
+
+    fn first_home(&self) -> FirstHome<'_> {
+        let file = self.store.join(MARKS).join("home");
+        FirstHome { file, store: &self.store, share: &self.share }
     }
 
     /// Call it before deleting the records or folders that show what is this device's.
@@ -281,9 +301,12 @@ impl OwnNames {
     /// Each would delete what only the other needs, and both would count as a copy.
     fn require_no_other_keeper(&self) -> io::Result<()> {
         let Some(mark) = self.other_keeper()? else { return Ok(()) };
+        let (whose, way_out) = match mark == self.first_home().file {
+            true => ("that of a home in another group", "that group is lost"),
+            false => ("another device's or another share's", "this is a copy or the other is gone"),
+        };
         Err(io::Error::other(format!(
-            "its store is another device's or another share's; give each a folder of its own, or \
-             if this is a copy or the other is gone, delete `{}`",
+            "its store is {whose}; give each a folder of its own, or if {way_out}, delete `{}`",
             mark.display()
         )))
     }
@@ -296,6 +319,9 @@ impl OwnNames {
     fn other_keeper(&self) -> io::Result<Option<PathBuf>> {
         if !self.store.join(MARKS).exists() {
             return Ok(None);
+        }
+        if self.is_another_groups() {
+            return Ok(Some(self.first_home().file));
         }
         let (own, (present, past)) = (self.own_keeper()?, self.keepers()?);
         if let Some(first) = present.into_iter().min() {

@@ -23,7 +23,7 @@ pub(crate) struct Permits {
     offers: Arc<Mutex<BTreeMap<ShareId, (u64, Hash)>>>,
     /// The granted versions whose manifests the last deletion could not get.
     missing_manifests: Arc<Mutex<BTreeMap<ShareId, Vec<Hash>>>>,
-    /// The last request to prune that was carried out beside lost files, of which the ledger never hears.
+    /// The last request to prune that was carried out by a copy that has failed, of which the ledger never hears.
     pruned: Arc<Mutex<BTreeMap<ShareId, u64>>>,
 }
 

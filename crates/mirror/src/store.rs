@@ -109,7 +109,7 @@ impl Store<'_> {
         self.require_in_reach(share)?;
         let (top, now) = (self.top(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let folder = top.join(share.as_str());
-        if folder.exists() {
+        if folder.exists() && !self.own_names(share).is_another_groups() {
             // No share's name has a space.
             let aside = top.join(format!("{share} set aside {}", now.as_millis()));
             tracing::warn!(%share, "has another owner now; its copy is in {}", aside.display());

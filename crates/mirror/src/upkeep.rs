@@ -118,6 +118,7 @@ impl Replicator {
                 | Upkeep::Report
                 | Upkeep::SetAside
                 | Upkeep::LaterWork
+                | Upkeep::LaterRoot
                 | Upkeep::MissingManifests
                 | Upkeep::HasPruned { .. }
                 | Upkeep::Withdrawals(_)
@@ -177,6 +178,12 @@ impl Replicator {
                     blocking(move || ShareRecords::new(&home).with_later_work()).await?;
                 shares.retain(|it| is_admin || is_itself || *it == name);
                 Ok(FromMirror::Shares(shares))
+            }
+            Upkeep::LaterRoot if is_owner => {
+                let home = self.home.clone();
+                let roots =
+                    blocking(move || ShareRecords::new(&home).unknown_versions(&name)).await?;
+                Ok(FromMirror::Versions(roots.into_iter().take(1).collect()))
             }
             Upkeep::LaterNames(names) if is_owner => {
                 let share = self.local_share(&name, share);

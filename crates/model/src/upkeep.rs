@@ -57,6 +57,8 @@ pub enum Upkeep {
     HasPruned { asked: u64 },
     /// An owner asks whether the last such version of this share has just the paths that have this hash.
     LaterNames(Hash),
+    /// An owner asks for the root of that version.
+    LaterRoot,
 }
 
 /// A file that has been published, and that its owner waits for.

@@ -2,7 +2,9 @@
 
 use countdown_client::Client;
 use countdown_content::{Library, Proposal};
-use countdown_mirror::{ask_for_later_work, find_later_work, has_names_of_later_work};
+use countdown_mirror::{
+    ask_for_later_work, find_later_work, has_names_of_later_work, roots_of_later_work,
+};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal};
 
@@ -69,7 +71,13 @@ impl Share {
         };
         let elsewhere = match proposal.continues {
             None if !self.paths.is_empty() => return require_shared_again(start),
-            Some(base) if base != share.newest.root => None,
+            Some(base) if base != share.newest.root => {
+                // A mirror that is only behind the folder holds a version that this home has too.
+                let mut held = roots_of_later_work(client, &share.name).await?.into_iter();
+                let unknown = held
+                    .find(|it| library.unbound_catalog(&share.name, it.1).is_err() && it.1 != base);
+                unknown.map(|(peer, _)| format!("`{peer}` holds"))
+            }
             _ => later_work_elsewhere(client, share, &start.myself.name).await?,
         };
         // The home has `root` itself if an earlier attempt failed.

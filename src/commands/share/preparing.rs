@@ -10,7 +10,7 @@ use countdown_content::{Library, Proposal};
 use countdown_model::excludes::Basis;
 use countdown_model::mirror::CopyState;
 use countdown_model::query::ShareView;
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Name, Refusal, Scope, SharePath};
 use tokio::task::block_in_place;
 
 use super::Share;
@@ -43,6 +43,9 @@ impl Share {
         loop {
             let turn = self.take_turn(context, round).await?;
             let start = self.start(context, client, library, round.changes.is_none()).await?;
+            if start.live().zip(round.resumed).is_some_and(|(share, then)| share.resumed != then) {
+                bail!(was_unshared(&self.name));
+            }
             let is_coming = start.live().is_some_and(|share| {
                 let is_a_mirror = share.appointments.iter().any(|it| it.0 == start.myself.name);
                 is_a_mirror && share.unconfirmed.is_none() && began.elapsed() < MIRROR_WAIT
@@ -82,9 +85,7 @@ impl Share {
         let myself = myself?;
         let share = match share {
             Ok(share) if !share.owners.contains(&myself.name) => bail!(not_an_owner(name)),
-            Ok(share) if share.ended && !first => {
-                bail!(Refusal::Denied(format!("`{name}` was unshared, so it is watched no longer")))
-            }
+            Ok(share) if share.ended && !first => bail!(was_unshared(name)),
             Ok(share) => Some(share),
             Err(Refusal::NoSuchName(_)) => None,
             Err(refusal) => bail!(refusal),
@@ -147,4 +148,8 @@ pub(super) async fn can_take_over(
         }
         tokio::time::sleep(MIRROR_POLL).await;
     }
+}
+
+fn was_unshared(name: &Name) -> Refusal {
+    Refusal::Denied(format!("`{name}` was unshared, so it is watched no longer"))
 }

@@ -19,6 +19,8 @@ pub(super) struct Round {
     pub watched: Option<Watched>,
     /// The version that `--watch` published last, and all that has changed since.
     pub changes: Option<(Hash, Option<Scope>)>,
+    /// The share's [`resumed`](countdown_model::query::ShareView::resumed) once `--watch` has published.
+    pub resumed: Option<u64>,
     pub undecided: Undecided,
     /// Its paths, if they are what writers have delivered.
     pub delivered: Option<countdown_receiver::Delivered>,

@@ -54,6 +54,8 @@ struct State {
     looking: Option<Looking>,
     /// The version that was published last.
     root: Option<Hash>,
+    /// See [`Round::resumed`].
+    resumed: Option<u64>,
     undecided: Undecided,
     last_record: LastRecord,
     deletions: PendingDeletions,
@@ -156,6 +158,7 @@ impl Watch<'_> {
                 .deletions(only, state.root.map(|_| state.deletions.due(Instant::now()))),
             watched: Some(seen.clone()),
             changes: state.root.map(|it| (it, changes)),
+            resumed: state.resumed,
             undecided: state.undecided.clone(),
             last_record: state.last_record.clone(),
             delivered: None,
@@ -164,6 +167,9 @@ impl Watch<'_> {
         let Shared { version, mut unfinished, proposal, .. } =
             share.publish(context, client, library, round).await?;
         state.root = Some(version.root);
+        if state.resumed.is_none() {
+            state.resumed = client.share(share.name.clone()).await.ok().map(|it| it.resumed);
+        }
         // These wait for an owner, whose decision makes the watch look at everything.
         let (_, withheld) = Withheld::split(&looking.excludes.patterns);
         unfinished.retain(|path| !withheld.0.contains_key(path));

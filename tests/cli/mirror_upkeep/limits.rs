@@ -146,6 +146,31 @@ fn no_owner_fills_its_home_because_another_has_published() {
 }
 
 #[test]
+fn a_prune_frees_a_small_home_and_does_not_wait_for_its_copy() {
+    let cluster = Cluster::with(1, 0);
+    let (server, laptop) = (cluster.admin(), cluster.device("peer-1"));
+    cluster.stop("peer-1");
+    let disk = Disk::mount_as(&cluster, "-t tmpfs -o size=8m small", "homes/peer-1/mirrors");
+    let _serving = Process::start(&mut disk.command("peer-1", "serve"));
+    write(cluster.path("draft/script"), "script");
+    laptop.ok("share draft --name reel");
+    laptop.ok("owners reel --add admin");
+    write(cluster.path("reel/script"), "script");
+    write(cluster.path("reel/cut"), "first take");
+    server.ok("share reel --name reel");
+    server.ok("mirror verify reel");
+    let has_first_take = || {
+        let mut grep = cluster.command("grep");
+        grep.args(["-rq", "first take"]).arg(&disk.outside).status().unwrap().success()
+    };
+    assert!(has_first_take());
+    write(cluster.path("reel/cut"), noise("cut", 10 * MIB));
+    server.ok("share reel --name reel");
+    server.ok("prune reel --keep 1");
+    assert!(!has_first_take());
+}
+
+#[test]
 fn an_owner_with_a_small_home_confirms_no_file_by_the_folder_that_both_owners_share() {
     let cluster = Cluster::with(1, 1);
     cluster.stop("admin");

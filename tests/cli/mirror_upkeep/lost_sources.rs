@@ -121,6 +121,10 @@ fn a_mirror_of_one_folder_that_has_the_last_copy_can_be_added_again() {
     nas.ok("mirror add reel --to peer-1 --path sh010");
     cluster.stop("peer-2");
     admin.ok("remove peer-2 --destroyed");
+    cluster.stop("peer-1");
+    admin.refused(6, "mirror add reel --to peer-1 --path sh01");
+    assert!(!admin.ok("mirror list reel").contains("peer-1"));
+    cluster.restart("peer-1");
     assert_ne!(admin.run("mirror add reel --to peer-1 --path sh01").code, 0);
     admin.ok("mirror add reel --to peer-1 --path sh010");
     assert!(cluster.path("homes/peer-1/mirrors/reel/newest/sh010/plate").exists());

@@ -26,6 +26,8 @@ fn a_former_publisher_keeps_the_later_work_that_it_mirrored() {
     let _serving = admin.start("serve");
     admin.ok("remove laptop --destroyed --transfer-to admin");
     admin.ok("share old --name reel --allow-revert");
+    let notes = admin.run("mirror list").stderr;
+    assert!(notes.contains("admin holds a version of `reel`"), "{notes}");
     let pruned = admin.run("prune reel --keep 16");
     assert!(pruned.code == 0 && pruned.stderr.contains("set aside"), "{}", pruned.stderr);
     assert!(has_stored(&admin, "later work"));

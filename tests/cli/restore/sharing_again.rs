@@ -167,3 +167,77 @@ fn a_folders_record_hands_in_its_excludes_whichever_owner_shares_it() {
         assert_eq!(devices[1 - excluder].json(FIRST)["files"], 4);
     }
 }
+
+#[test]
+fn a_fetch_names_the_withdrawn_file_that_keeps_its_first_folder_from_sharing() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    admin.ok("owners reel --add partner");
+    admin.ok("mirror allow partner");
+    shell(&sandbox, "cp -a reel copy; rm copy/bid; echo draft > reel/unshared");
+    partner.ok(&format!("{SECOND} --wait"));
+    let get =
+        format!("get {} reel --delete --replace", admin.ok("grant reel --to admin --reads 99"));
+    assert!(admin.json(&format!("{get} --path cut"))["left"].is_null());
+    assert_eq!(admin.json(&get)["left"], serde_json::json!(["bid"]));
+    shell(&sandbox, "rm reel/bid reel/unshared");
+    group.back_up();
+    drop(serving);
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    assert_eq!(admin.json(FIRST)["files"], 3);
+}
+
+#[test]
+fn writes_wait_for_the_first_share_and_an_unshare_ends_their_receiver() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    group.back_up();
+    drop(serving);
+    group.restore("", &[]);
+    let (_serving, grant) = (admin.start("serve"), "grant reel --to admin --writes 9");
+    assert!(admin.refused(6, grant).contains("share it again"));
+    admin.ok(FIRST);
+    admin.ok("receive reel");
+    admin.ok(grant);
+
+    admin.ok("unshare reel --revoke");
+    shell(&sandbox, "mkdir copy; echo next > copy/cut; echo frame > frame");
+    admin.ok(SECOND);
+    let put = || admin.run(&format!("put {} frame --path 3", admin.ok(grant))).code;
+    assert_eq!(put(), 6);
+    admin.ok("receive reel --folder copy");
+    assert_eq!(put(), 0);
+    shell(&sandbox, "test -e copy/3; test ! -e reel/3");
+}
+
+#[test]
+fn a_job_does_not_pass_over_a_version_that_only_a_mirror_has_seen() {
+    for has_partner_published in [true, false] {
+        let sandbox = Sandbox::new();
+        let (mut group, [admin, partner], mut serving) = with_a_share(&sandbox);
+        let vault = group.admit("vault");
+        let mut mirroring = vault.start("serve");
+        admin.ok("owners reel --add partner");
+        admin.ok("mirror add reel --to vault");
+        group.back_up();
+        write(sandbox.path("reel/cut"), "second");
+        admin.ok(&format!("{FIRST} --wait"));
+        assert!(serving[0].stop());
+        if has_partner_published {
+            write(sandbox.path("copy/frame"), "later work");
+            partner.ok(&format!("{SECOND} --path frame --wait"));
+        } else {
+            assert!(mirroring.stop());
+            write(sandbox.path("reel/1"), "the mirror is behind");
+            admin.ok(&format!("{FIRST} --allow-unmirrored"));
+        }
+        drop((serving, mirroring));
+        group.restore(" --trust-all", &[&vault]);
+        let _mirroring = vault.start("serve");
+        write(sandbox.path("reel/cut"), "third");
+        let ran = admin.run(&format!("{FIRST} --path cut"));
+        assert_eq!(ran.code, if has_partner_published { 2 } else { 0 }, "{ran:?}");
+        assert_eq!(ran.stderr.contains("`vault` holds"), has_partner_published, "{ran:?}");
+    }
+}

@@ -441,6 +441,10 @@ impl KeptCopy {
             }
             base => base,
         };
+        if let Some(record) = base.clone().filter(|_| purpose != Purpose::Look) {
+            // A record that cannot be written is reported after the download.
+            blocking(move || Ok(record.leave_other_groups().ok())).await?;
+        }
         let is_shared = self.has_published && base.as_ref().is_some_and(|it| it.has_been_shared());
         let later = match base {
             Some(record) => Some(version.later_work(record, overwrites).await?),

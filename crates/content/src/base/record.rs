@@ -200,6 +200,11 @@ impl Record {
         own.commit(&rows)
     }
 
+    /// See [`RecordsByGroup::return_to_ancestor`]. If that fails, the rows count as unsure, which loses nothing.
+    pub(crate) fn return_to_ancestor(&self, ancestor: GroupId, fits: impl Fn(&Head) -> bool) {
+        self.by_group().return_to_ancestor(ancestor, fits).ok();
+    }
+
     /// Whether some row `matches`. It reads no further than the first.
     pub(crate) fn any(
         &self,

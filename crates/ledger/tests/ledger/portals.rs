@@ -1,7 +1,9 @@
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Done};
 use countdown_model::portal::{Portal, SentFile};
-use countdown_model::query::{Answer, AuditFilter, CapState, CapView, Query};
+use countdown_model::query::{
+    Answer, AuditAction, AuditFilter, AuditRecord, CapState, CapView, Query,
+};
 use countdown_model::{CapId, GroupId, Hash, Outcome, Refusal};
 
 use crate::world::*;
@@ -42,10 +44,14 @@ fn report_of(link: CapId, ids: &[u64]) -> Command {
     Command::RecordSent(ids.iter().map(file).collect())
 }
 
-fn deliveries(ledger: &Ledger) -> Vec<(String, u64)> {
+fn rows(ledger: &Ledger) -> Vec<AuditRecord> {
     let query = Query::Audit { filter: AuditFilter::default(), cursor: 0 };
     let Ok(Answer::Audit(page)) = ledger.query(key("admin"), &query) else { panic!() };
-    page.rows.into_iter().filter_map(|row| Some((row.label?, row.sent?.id))).collect()
+    page.rows
+}
+
+fn deliveries(ledger: &Ledger) -> Vec<(String, u64)> {
+    rows(ledger).into_iter().filter_map(|row| Some((row.label?, row.sent?.id))).collect()
 }
 
 #[test]
@@ -98,5 +104,7 @@ fn a_delivery_is_recorded_once_by_its_portal_alone_and_outlasts_a_restore() {
     assert_eq!(deliveries(&stored), expected);
     let restored = stored.restored_as(GroupId([8; 16]), |_| true);
     assert_eq!(deliveries(&restored), expected);
+    let granted = rows(&restored).into_iter().find(|it| it.cap == Some(link)).unwrap();
+    assert_eq!((granted.action, granted.label), (AuditAction::Granted, Some("producer".into())));
     assert!(restored.query(key("ann"), &Query::Link(SECRET_HASH)).is_err());
 }

@@ -13,6 +13,7 @@ use super::pruning::{Pruning, find_granted};
 use super::sweep::{Freed, Granted, give_up_tree};
 use crate::allowance::{Allowance, densest_by_hash, without_holes};
 use crate::holding::{Holding, LocalShare};
+use crate::label::Label;
 use crate::permits::Permits;
 use crate::store::Store;
 use crate::{local, while_awaited};
@@ -65,8 +66,10 @@ impl<'a> Freeing<'a> {
 
     /// For a disk that has no room for both the newest version, whose `manifest` this is, and one that
     /// was pruned, whose files the tree holds on to. False if nothing went.
+    ///
+    /// A copy that nobody appointed need never become whole, so this finishes its prune.
     pub async fn make_room(&self, manifest: Manifest, is_stored: bool) -> Result<bool, Refusal> {
-        let Appointment { share, newest, scope, .. } = self.appointment;
+        let Appointment { share, newest, scope, is_deliberate, .. } = self.appointment;
         let leave = match self.permits.given(self.appointment) {
             Leave::LastCopy => Leave::LastCopy,
             Leave::Elsewhere(root) if root == newest.root => Leave::Elsewhere(root),
@@ -76,6 +79,7 @@ impl<'a> Freeing<'a> {
         let (appointment, mut coming) = (self.appointment.clone(), Hashes::default());
         coming.extend(files.iter().map(|it| it.hash));
         if matches!(leave, Leave::Elsewhere(_))
+            && *is_deliberate
             && !self
                 .share
                 .work(drop, move |it| could_fit(it, &appointment, &files, is_stored))
@@ -86,8 +90,16 @@ impl<'a> Freeing<'a> {
         }
         let coming = (!is_stored && leave != Leave::None).then_some(coming);
         let (freed, root) = (self.prune_with(leave, coming).await?, newest.root);
-        Ok(freed.has_deleted
-            || self.share.work(drop, move |it| give_up_tree(it, root, leave)).await?)
+        if freed.has_deleted
+            || self.share.work(drop, move |it| give_up_tree(it, root, leave)).await?
+        {
+            return Ok(true);
+        }
+        let has_tree = |it: &Holding| Ok(Label::of(&it.own.store).is_some());
+        if !is_deliberate && !freed.has_withheld && !self.share.work(drop, has_tree).await? {
+            self.permits.note_pruned(self.appointment);
+        }
+        Ok(false)
     }
 
     /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on

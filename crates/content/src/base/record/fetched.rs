@@ -24,6 +24,23 @@ impl Record {
         })
     }
 
+    /// The files and links in `scope` that the folder has shared or fetched, and has not lost or excluded since.
+    pub fn shared_files(&self, scope: &Scope) -> io::Result<Vec<SharePath>> {
+        let rows = self.read_as_it_is(scope)?.1.into_iter();
+        let rows = rows.filter(|(_, it)| !it.is_former() && it.standing != Standing::Lapsed);
+        Ok(rows.filter(|(_, it)| State::content(it.had).is_some()).map(|it| it.0).collect())
+    }
+
+    /// Call it before a fetch changes the folder. If the fetch is killed, no other group can then take its
+    /// changes for the folder's own work.
+    pub fn leave_other_groups(&self) -> io::Result<()> {
+        if self.head().is_ok_and(|head| head.group.is_some_and(|it| it != self.group)) {
+            let _turn = self.take_turn()?;
+            self.change(Others::Kept, &Default::default(), |_| ())?;
+        }
+        self.by_group().forget_other_groups()
+    }
+
     /// Notes that the folder now holds these paths as some version has them. `None` stands for one
     /// that was deleted. Call it once the files are in place. Other paths stay as they were, and so do
     /// those that the folder has from a later version.

@@ -24,6 +24,13 @@ impl<'a> Comparison<'a> {
         newest: Option<Hash>,
     ) -> Result<Self, LibraryError> {
         let record = run.share_dir.record_of(&run.folder, publishing.group);
+        if let Some(&(backed_up, _)) =
+            publishing.ancestors.last().filter(|_| publishing.is_restored)
+        {
+            record.return_to_ancestor(backed_up, |it| {
+                restored::folders_version(it, publishing).is_some()
+            });
+        }
         let (is_whole, everything) = (only.covers(&SharePath::root()), Scope::everything());
         let is_fresh =
             newest.is_none() || matches!(publishing.listed.as_deref(), Some(Listed::Gone));
