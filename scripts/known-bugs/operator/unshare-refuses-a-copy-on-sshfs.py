@@ -20,7 +20,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     for command, end in zip(commands, socket.socketpair(), strict=True):
         site.others.append(subprocess.Popen(command, stdin=end.fileno(), stdout=end.fileno()))
     need(within(10, (mount / "plate").exists), "sshfs did not mount")
-    site.shared("nas", "real" if control else "mount")
+    site.shared("nas", "real" if control else "mount", "--settle", 0)
     site.ok("nas", "mirror", "add", "show", "--to", "vault")
     unshared = site.run("nas", "unshare", "show")
     subprocess.run(["umount", "-l", mount], check=False)
