@@ -21,3 +21,5 @@ The real group's record was dropped only after the download.
 ## Test
 
 `what_a_killed_get_has_written_is_not_published_in_the_real_group` in `tests/cli/restore/rehearsals.rs`.
+
+The same steps, played by a script, showed the bug at the start of this work. The test also passes on a later build without this fix, whose `get` stops at the held record before it names a file. So it does not isolate the fix.
