@@ -1,0 +1,25 @@
+# `rclone copy` of a link exits 0 after 2,000 files of a folder
+
+Area: portal. State: open.
+
+## Found by
+
+An independent tester of the fixes to access and reading.
+
+## How it showed
+
+A link covers a folder of 2,010 frames. The delivery guide's `rclone copy` fetches 2,000, says nothing, and exits 0.
+
+docs/guides/delivery.md says since f0cc638b that this command works. A gateway gives every file. In release 0.6 too: yes.
+
+## Cause
+
+A portal's page has at most `ROWS_PER_PAGE` rows, and rclone does not follow the link to the next page.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/clients/rclone-copies-one-page.py` is expected to fail.
