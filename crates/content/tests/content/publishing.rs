@@ -645,6 +645,9 @@ fn one_changed_file_reads_and_writes_little_of_a_large_record() {
     let file = Some(Kind::File(FileEntry::of(b"")));
     let paths = (0..50_000).map(|it| format!("sh{}/in/{it}", it % 50).parse().unwrap());
     record.note_fetched(paths.map(|path| (path, file.clone()))).unwrap();
+    // With none of its recorded files the folder would be emptied, which only the whole record can show.
+    fs::create_dir_all(show.path("main/sh0/in")).unwrap();
+    fs::write(show.path("main/sh0/in/0"), "").unwrap();
     let before = record_files(&show.path("main"));
     let has =
         |file: &PathBuf, text: &[u8]| crate::support::contains(&fs::read(file).unwrap(), text);
