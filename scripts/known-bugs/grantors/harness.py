@@ -4,6 +4,7 @@ It needs root, as each cluster has network, mount and process namespaces of its 
 """
 
 import hashlib
+import http.client
 import itertools
 import json
 import os
@@ -238,7 +239,7 @@ class Studio:
 
 
 class Reader:
-    """Reads the files `NAMES` in turn through a gateway, at up to 100 a second."""
+    """Reads the files `NAMES` in turn through a gateway, at up to 100 a second, until it ends."""
 
     def __init__(self, studio: Studio, device: str, cap: str) -> None:
         self.url = studio.gateway(device, cap)
@@ -249,7 +250,10 @@ class Reader:
 
     def work(self) -> None:
         for name in itertools.cycle(NAMES):
-            status, body = fetch(self.url + name)
+            try:
+                status, body = fetch(self.url + name)
+            except (OSError, http.client.HTTPException):
+                return
             if status == 200:
                 self.served += 1
             else:
