@@ -303,11 +303,16 @@ impl Delegate {
         let mut measure = None;
         if self.wanted.needs_sizes() {
             let held = terms_of_kind(&client, parent, false).await?.scope;
-            let scope = issue.scope.clone().unwrap_or_else(|| held.clone());
+            let mut scope = issue.scope.clone().unwrap_or_else(|| held.clone());
             if let Some(item) = held.first_outside(&scope) {
                 Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
             }
             let _listing = context.out.waiting("listing");
+            // With `--reads`, only a dry run lists anything.
+            if issue.scope.is_some() && self.wanted.reads.is_none() {
+                scope = contents.without_stray_folders(scope, context.out).await?;
+                issue.scope = Some(scope.clone());
+            }
             measure = Some(contents.measure(&scope).await?);
         }
         let delegate = async |issue| match self.wanted.writes {

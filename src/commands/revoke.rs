@@ -109,7 +109,7 @@ impl Revoke {
     ) -> Result<()> {
         let scope = widest(asked.scope.clone()).await?;
         let mut receipt = client.revoke_share(share.clone(), scope.clone()).await?;
-        let lookup = Lookup::of(context, client, share, asked.scope.clone()).await;
+        let mut lookup = Lookup::of(context, client, share, asked.scope.clone()).await;
         let mut parts = vec![scope];
         if !lookup.targets.is_empty() {
             parts = lookup.with_targets(&parts[0]).await?;
@@ -119,6 +119,7 @@ impl Revoke {
             }
             lookup.note_targets(context);
         }
+        lookup.add_earlier_targets(context, client).await;
         for (root, target) in lookup.earlier_targets.clone() {
             receipt.revoked += client.revoke_pinned(share, root, &target).await?;
             parts.push(target);

@@ -250,7 +250,7 @@ impl Contents {
     }
 
     /// A number in a scope covers a folder of that name too. That is meant only if the sequence has no file.
-    async fn without_stray_folders(&self, scope: Scope, out: Output) -> Result<Scope, Refusal> {
+    pub async fn without_stray_folders(&self, scope: Scope, out: Output) -> Result<Scope, Refusal> {
         let Some(frames) = only_frames(&scope) else { return Ok(scope) };
         let entries = self.entries_within(&frames).await?;
         let folders = Vec::from_iter(entries.iter().filter(|it| matches!(it.1, Kind::Folder(_))));

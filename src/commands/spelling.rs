@@ -35,6 +35,15 @@ pub struct Lookup {
     /// Why the search stopped early.
     failure: Option<anyhow::Error>,
     has_live_grants: bool,
+    /// What is left for [`Self::add_earlier_targets`].
+    pinned: Option<Pinned>,
+}
+
+/// The earlier versions that capabilities pin, and the paths to follow in them.
+struct Pinned {
+    share: ShareView,
+    roots: Vec<Hash>,
+    typed: Scope,
 }
 
 /// A path that could not be looked up.
@@ -46,7 +55,8 @@ pub struct Doubt {
 }
 
 impl Lookup {
-    /// A failure is kept for [`Self::verdict`], so that what was found can still be acted on.
+    /// Searches the latest versions. A failure is kept for [`Self::verdict`], so that what was found can
+    /// still be acted on.
     pub async fn of(
         context: &Context,
         client: &Client,
@@ -107,7 +117,7 @@ impl Lookup {
     ) -> Result<()> {
         let (unnamed, has_live_grants) = client.not_granted(share.clone(), typed.clone()).await?;
         self.has_live_grants = has_live_grants;
-        let (items, asked) = (self.missing.clone(), Selection::of(typed));
+        let asked = Selection::of(typed.clone());
         let share = &client.share(share.clone()).await?;
         let (earlier, library) = (earlier_versions(client, share).await?, context.library()?);
         let is_held =
@@ -123,19 +133,36 @@ impl Lookup {
                 break;
             }
         }
-        let follow = async |contents: &Contents| {
-            let mut targets = Vec::new();
-            for item in &items {
-                targets.extend(link_targets::of(contents, item).await?);
-            }
-            Ok(targets)
-        };
-        let pinned = earlier.iter().filter(|it| it.has_holders).map(async |it| {
-            (it.root, with_contents(context, client, share, it.root, &asked, &follow).await)
+        let roots = earlier.iter().filter(|it| it.has_holders).map(|it| it.root).collect();
+        self.pinned = Some(Pinned { share: share.clone(), roots, typed });
+        Ok(())
+    }
+
+    /// Follows the paths in each pinned version. That is slow if a peer is silent, so a revocation acts on
+    /// [`Self::targets`] first.
+    pub async fn add_earlier_targets(&mut self, context: &Context, client: &Client) {
+        if let Some(pinned) = self.pinned.take()
+            && let Err(why) = self.follow_in(context, client, &pinned).await
+        {
+            (self.missing, self.failure) = (pinned.typed.apart().collect(), Some(why));
+        }
+    }
+
+    async fn follow_in(
+        &mut self,
+        context: &Context,
+        client: &Client,
+        pinned: &Pinned,
+    ) -> Result<()> {
+        let Pinned { share, roots, typed } = pinned;
+        let asked = Selection::of(typed.clone());
+        let follow = async |contents: &Contents| targets_unless_gone(contents, typed).await;
+        let lookups = roots.iter().map(async |root| {
+            (*root, with_contents(context, client, share, *root, &asked, &follow).await)
         });
         let mut result = Ok(());
         for (root, targets) in
-            stream::iter(pinned).buffered(VERSIONS_AT_ONCE).collect::<Vec<_>>().await
+            stream::iter(lookups).buffered(VERSIONS_AT_ONCE).collect::<Vec<_>>().await
         {
             match targets {
                 Ok(targets) if targets == self.targets => {}
@@ -143,13 +170,7 @@ impl Lookup {
                     let parts = in_parts(&targets).await?;
                     self.earlier_targets.extend(parts.into_iter().map(|it| (root, it)));
                 }
-                // Every peer says that the version is gone, so nobody reads through its links.
-                Err(why)
-                    if matches!(
-                        why.downcast_ref(),
-                        Some(Refusal::NotHere | Refusal::Replaced(_))
-                    ) => {}
-                Err(why) => (self.missing, result) = (items.clone(), Err(why)),
+                Err(why) => result = Err(why),
             }
         }
         result
@@ -169,6 +190,24 @@ impl Lookup {
         self.missing = missing;
         Ok(())
     }
+}
+
+/// Where the links on `typed` lead. Nobody reads through those of a version that every peer lacks.
+async fn targets_unless_gone(contents: &Contents, typed: &Scope) -> Result<Vec<Scope>, Refusal> {
+    let mut targets = Vec::new();
+    for item in typed.apart() {
+        match (link_targets::of(contents, &item).await, contents) {
+            // Only the peers that run have said so.
+            (Err(Refusal::NotHere | Refusal::Replaced(_)), Contents::Listed(capability)) => {
+                match capability.why_not_here().await {
+                    Refusal::NotHere => break,
+                    stopped => return Err(stopped),
+                }
+            }
+            (found, _) => targets.extend(found?),
+        }
+    }
+    Ok(targets)
 }
 
 /// As few scopes as cover `all`.

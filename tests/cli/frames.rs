@@ -440,3 +440,18 @@ fn a_grant_of_frames_leaves_out_a_folder_among_them_but_a_sequence_may_be_all_fo
         }
     }
 }
+
+#[test]
+fn a_delegation_in_passes_leaves_out_a_folder_among_its_frames() {
+    let cluster = Cluster::with(0, 2);
+    let files = ["p.1.exr", "p.2.exr/bid", "p.3.exr", "sh1/a", "sh2/a", "sh3/a"];
+    cluster.share(&files.map(|name| (name, 10)));
+    let parent = cluster.admin().ok("grant reel --to agent-2 --reads 9999");
+    for frames in ["p.#.exr@1-3", "p.#.exr"] {
+        let paths = format!("--path {frames} --path sh#@1-2");
+        let cap =
+            cluster.agent(2).ok(&format!("delegate {parent} --to agent-1 --passes 9 {paths}"));
+        let codes = files.map(|file| cluster.agent(1).run(&format!("ls {cap} {file}")).code);
+        assert_eq!(codes, [0, 3, 0, 0, 0, 3], "{frames}");
+    }
+}

@@ -173,17 +173,15 @@ impl Ledger {
         })
     }
 
-    /// What counts against the payer's `quota` once `share` has `more` capabilities. Formats 6 and 7 left
-    /// out up to one quota of those of shares that it no longer owned.
+    /// What counts against the payer's `quota` once `share` has `more` capabilities. It cannot revoke those
+    /// of shares that it no longer owns, so up to one quota of them is not held against its others.
     fn charged_for(&self, share: ShareId, more: usize, quota: usize) -> u64 {
-        let (publisher, in_force) = (self.payer(share), &self.caps.derived.in_force);
-        let all = self.devices.owned[publisher].capabilities + more as u64;
-        let is_lenient = self.replays_format7() && !self.replays_format5();
-        if all <= quota as u64 || !self.shares[share].is_owner(publisher) || !is_lenient {
+        let (payer, in_force) = (self.payer(share), &self.caps.derived.in_force);
+        let all = self.devices.owned[payer].capabilities + more as u64;
+        if all <= quota as u64 || !self.shares[share].is_owner(payer) || self.replays_format5() {
             return all;
         }
-        let own =
-            self.shares.owned_by(publisher, 0).filter(|it| self.shares[*it].publisher == publisher);
+        let own = self.shares.owned_by(payer, 0).filter(|it| self.payer(*it) == payer);
         let own = own.filter_map(|it| in_force.get(&it)).sum::<u64>() + more as u64;
         own.max(all - quota as u64)
     }

@@ -95,6 +95,46 @@ fn any_device_ends_what_reads_through_a_link_that_is_a_folder_now() {
     }
 }
 
+/// Only `peer-1` has the version in which `latest` leads to `v1`. `peer-2` has
+/// moved the link to `v2`. Returns a grant of each target.
+fn moved_by_a_second_owner() -> (Cluster, [String; 2]) {
+    let cluster = Cluster::with(2, 1);
+    let [old, new] = ["peer-1", "peer-2"].map(|name| cluster.device(name));
+    for (folder, target) in [("old", "v1"), ("new", "v2")] {
+        write(cluster.path(format!("{folder}/{target}/plate")), target);
+        symlink(target, cluster.path(format!("{folder}/latest"))).unwrap();
+    }
+    old.ok("share old --name reel");
+    let earlier = old.ok("grant reel --to agent-1 --reads 99 --path v1");
+    old.ok("owners reel --add peer-2");
+    new.ok("share new --name reel --allow-revert --delete-unseen");
+    let latest = new.ok("grant reel --to agent-1 --reads 99 --path v2");
+    (cluster, [earlier, latest])
+}
+
+#[test]
+fn a_revocation_by_path_fails_while_the_only_peer_with_a_pinned_version_is_stopped() {
+    let (cluster, [earlier, _]) = moved_by_a_second_owner();
+    let revoke = "revoke --share reel --path latest";
+    cluster.stop("peer-1");
+    assert_eq!(cluster.admin().run(revoke).code, 6);
+    cluster.restart("peer-1");
+    cluster.admin().ok(revoke);
+    cluster.agent(1).refused(4, &format!("cat {earlier} v1/plate"));
+}
+
+#[test]
+fn a_links_latest_target_is_revoked_before_any_pinned_version_is_looked_up() {
+    let (cluster, [_, latest]) = moved_by_a_second_owner();
+    cluster.pause("peer-1");
+    assert_eq!(cluster.device("peer-2").run("revoke --share reel --path latest").code, 6);
+    // Each look-up is granted and revoked, so the audit trail shows the order.
+    let trail = cluster.admin().json("audit --share reel");
+    let last = trail.as_array().unwrap().iter().rfind(|row| row["by"] == "peer-2").unwrap();
+    assert_eq!(last["device"], "peer-2", "{trail}");
+    cluster.agent(1).refused(4, &format!("cat {latest} v2/plate"));
+}
+
 #[test]
 fn a_grant_of_a_version_that_is_lost_for_good_fails_no_revocation_by_path() {
     let cluster = Cluster::with(2, 1);

@@ -142,7 +142,7 @@ fn a_share_that_its_publisher_no_longer_owns_cannot_use_up_the_quota_of_its_othe
             Command::Grant { share: name(share), issue: issue(&["bob"], 1), for_mirror: false };
         (0..9).take_while(|_| world.ask(by, command.clone()).is_ok()).count()
     };
-    ["own", "third"].iter().for_each(|share| _ = world.ok("owner", publish(share)));
+    ["own", "third", "fourth"].iter().for_each(|share| _ = world.ok("owner", publish(share)));
     hand_over(&mut world, "reel");
     let charged = |world: &World, device| match world.query("admin", Query::Limits(name(device))) {
         Ok(Answer::Limits(limits)) => limits.capabilities_in_use,
@@ -152,7 +152,27 @@ fn a_share_that_its_publisher_no_longer_owns_cannot_use_up_the_quota_of_its_othe
     assert_eq!(granted(&mut world, "ann", "reel"), 9);
     assert_eq!(granted(&mut world, "owner", "own"), 3);
     assert_eq!(["owner", "ann"].map(|device| charged(&world, device)), [3, 9]);
-    // Handing shares over makes no more room than that.
+    // Shares that nobody has taken over make room for one quota, and no more.
     hand_over(&mut world, "own");
-    assert_eq!(granted(&mut world, "owner", "third"), 0);
+    assert_eq!(granted(&mut world, "owner", "third"), 3);
+    hand_over(&mut world, "third");
+    assert_eq!(granted(&mut world, "owner", "fourth"), 0);
+}
+
+#[test]
+fn delegations_under_a_share_that_its_publisher_left_do_not_use_up_its_quota() {
+    let mut world = World::new();
+    let (device, capabilities) = (name("owner"), Some(3));
+    world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
+    world.ok("owner", publish("own"));
+    let parent = world.grant("bob", 9);
+    let (share, add, remove) = (name("reel"), vec![name("ann")], vec![name("owner")]);
+    world.ok("owner", Command::ChangeOwners { share, add, remove });
+    let mut accepted = |by, command: Command| {
+        (0..9).take_while(|_| world.ask(by, command.clone()).is_ok()).count()
+    };
+    let delegation = Command::Delegate { parent, issue: issue(&["cy"], 1), pooled: true };
+    assert_eq!(accepted("bob", delegation), 2);
+    let own = Command::Grant { share: name("own"), issue: issue(&["bob"], 1), for_mirror: false };
+    assert_eq!(accepted("owner", own), 3);
 }
