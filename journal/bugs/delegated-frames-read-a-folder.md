@@ -18,8 +18,13 @@ Only `check_grant` calls `without_stray_folders`, whose `has_file` counts no lin
 
 ## Fix
 
-None has been tried.
+In part. A delegation in passes lists its frames anyway, and now leaves the folders out, as `grant` does. Two cases stay open:
+
+- `delegate --reads` lists nothing. A listing would spend the parent's units, and would fail while no peer runs.
+- A sequence of links and folders keeps its folders. Counting links as files would drop every shot from `sh###@10-30` if one shot is a link.
+
+Neither change was built.
 
 ## Test
 
-`scripts/known-bugs/clients/delegated-frames-read-a-folder.py` is expected to fail.
+`a_delegation_in_passes_leaves_out_a_folder_among_its_frames` in `tests/cli/frames.rs`. `scripts/known-bugs/clients/delegated-frames-read-a-folder.py` now uses `--reads`, and is expected to fail.

@@ -18,7 +18,7 @@ Both work if frame 2 is missing altogether. In release 0.6 too: no. It came with
 
 ## Fix
 
-None has been tried.
+None has been tried. The cut stays, since the leak that it mends is worse.
 
 ## Test
 

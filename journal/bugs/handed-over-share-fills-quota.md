@@ -16,9 +16,9 @@ A share is charged to the device that published its newest version, owner or not
 
 ## Fix
 
-The next owner that grants such a share takes over its charges, if it has room. It has asked for that by granting. No device is then given more than its quota.
+The next owner that grants such a share takes over its charges, if it has room. It has asked for that by granting.
 
-The first fix did not hold up to one quota of such capabilities against the publisher's other shares. So one device could be charged for twice its quota, which broke a promised limit. That rule stays for the replay of formats 6 and 7.
+The first fix did not hold up to one quota of such capabilities against the publisher's other shares. So one device could be charged for twice its quota, which broke a promised limit. Dropping that rule [brought the refusal back](left-share-still-fills-a-quota.md), so it applies until the takeover.
 Charging a remaining owner at the handover was dropped. Anybody can be made an owner, and would get a burden that it had not asked for.
 
 ## Test
@@ -28,4 +28,4 @@ The script of the open bug expected three capabilities between the two shares, a
 
 ## Cost
 
-Until another owner grants or publishes the share, the capabilities from before the handover count against its publisher, and so do their children.
+Until another owner grants or publishes the share, its publisher can be [charged for twice its quota](publisher-charged-twice-its-quota.md).

@@ -1,6 +1,6 @@
 # `revoke --path` exits 0, but skips a version whose peer is shut down
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,12 @@ C27, and docs/capabilities.md: such a grant is revoked, or the command exits 6. 
 
 ## Fix
 
-None has been tried.
+A version counts as gone only if the running peers lack it and the grantors name no stopped peer of the share. Otherwise the command exits with 6. A part that the device's own catalog leaves out no longer counts as gone either. That case was read, and not run.
 
 ## Test
 
-`scripts/known-bugs/clients/revocation-skips-a-stopped-peers-version.py` is expected to fail.
+`a_revocation_by_path_fails_while_the_only_peer_with_a_pinned_version_is_stopped` in `tests/cli/receipts/paths.rs`.
+
+## Cost
+
+If a pinned version is really lost, the command exits with 6 while any peer of the share is stopped.

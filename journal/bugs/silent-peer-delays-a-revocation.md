@@ -1,6 +1,6 @@
 # A silent peer with old versions holds up `revoke --path`
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,12 @@ The brief: access must die fast. Before 8a9b25d7 the link took 5 s, and the fold
 
 ## Fix
 
-None has been tried.
+The grants of the latest targets are revoked before any pinned version is looked up.
 
 ## Test
 
-`scripts/known-bugs/clients/silent-peer-delays-a-revocation.py` is expected to fail.
+`a_links_latest_target_is_revoked_before_any_pinned_version_is_looked_up` in `tests/cli/receipts/paths.rs`. It checks the order in the audit trail, and no time.
+
+## Cost
+
+The command itself still waits as long, and exits with 6, also for a plain folder. That folder may be a link in a version that only the silent peer has. Stopping at the first failure would spare grants of versions that other peers can list.

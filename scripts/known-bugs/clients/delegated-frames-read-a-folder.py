@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A holder delegates `plate.####.exr` with `--passes`, which lists the frames. The child also reads inside a
+"""A holder delegates `plate.####.exr` with `--reads`, which lists no frames. The child also reads inside a
 folder that is named like a frame.
 
 Control: the owner grants the same path.
@@ -10,7 +10,7 @@ from harness import *
 
 def test(studio: Studio) -> Verdict:
     studio.share({"plate.0001.exr": b"frame", "plate.0002.exr/secret": b"secret"})
-    options = "--to", "agent-2", "--path", "plate.####.exr", "--passes", 1
+    options = "--to", "agent-2", "--path", "plate.####.exr", "--reads", 99
     if CONTROL:
         cap = studio.ok("peer-1", "grant", "show", *options)
     else:
