@@ -1,6 +1,6 @@
 # A DuckDB query of Parquet now and then fails on a short read
 
-Area: Python. State: open.
+Area: Python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md names the `countdown` filesystem as safe for DuckDB since 416ca2a
 
 ## Fix
 
-None has been tried.
+`read` cuts `size` down under the guard's lock, after the return to this thread's seek.
 
 ## Test
 
-`scripts/known-bugs/clients/duckdb-gets-a-short-read.py` is expected to fail.
+`test_a_read_is_whole_though_another_thread_has_moved_to_the_end` in `python/tests/test_threads.py`.

@@ -1,6 +1,6 @@
 # Python's `get` to `/dev/stdout` erases the output so far
 
-Area: Python. State: open.
+Area: Python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ R44, and [the bug that c6539423 calls fixed](python-get-to-stdout-splits-the-out
 
 ## Fix
 
-None has been tried.
+`get` writes to the process's own descriptor, and appends to the file behind another process's. Appending alone would leave the descriptor's position behind, so later output would overwrite the bytes.
 
 ## Test
 
-`scripts/known-bugs/clients/python-get-to-stdout-erases-the-output.py` is expected to fail.
+`test_a_descriptor_gets_the_bytes_even_if_it_is_a_file` in `python/tests/test_copies.py`.

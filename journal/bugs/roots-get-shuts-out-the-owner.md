@@ -1,6 +1,6 @@
 # Python's `get`, run by root, shuts a user out of their own file
 
-Area: Python. State: open.
+Area: Python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ c6539423 means to keep a file's readers, and fsspec's local filesystem does. The
 
 ## Fix
 
-None has been tried.
+Python's `_inherit` gives the new file the old owner, where it may. The command's `inherit` is unchanged, and still does not keep the owner.
 
 ## Test
 
-`scripts/known-bugs/clients/roots-get-shuts-out-the-owner.py` is expected to fail.
+`test_a_file_that_root_replaces_keeps_its_owner` in `python/tests/test_copies.py`.

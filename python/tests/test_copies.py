@@ -236,7 +236,20 @@ def test_a_file_that_is_replaced_keeps_its_readers(
 def test_a_descriptor_gets_the_bytes_even_if_it_is_a_file(
     fs: CountdownFileSystem, share: Share, tmp_path: Path
 ) -> None:
-    with (tmp_path / "log").open("w+b") as log:
+    with (tmp_path / "log").open("wb", buffering=0) as log:
+        log.write(b"before ")
         (tmp_path / "stdout").symlink_to(f"/dev/fd/{log.fileno()}")
         fs.get(f"{share({'notes': b'notes'})}/notes", str(tmp_path / "stdout"))
-        assert log.read() == b"notes"
+        log.write(b" after")
+    assert (tmp_path / "log").read_bytes() == b"before notes after"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_a_file_that_root_replaces_keeps_its_owner(
+    fs: CountdownFileSystem, share: Share, tmp_path: Path
+) -> None:
+    target = tmp_path / "bid"
+    target.touch(0o600)
+    os.chown(target, 1001, 1001)
+    fs.get(f"{share({'bid': b'secret'})}/bid", str(target))
+    assert (target.read_bytes(), target.stat().st_uid) == (b"secret", 1001)

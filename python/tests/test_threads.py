@@ -29,3 +29,11 @@ def test_threads_of_python_share_one_position(share, fs, options):
         file.seek(0)
         assert other.submit(file.read, 2).result() == b"01"
         assert file.read(2) == b"23"
+
+
+def test_a_read_is_whole_though_another_thread_has_moved_to_the_end(share, fs):
+    with fs.open(f"{share({'f': b'0123456789'})}/f") as file:
+        file.seek(2)
+        # As a thread of a compiled library leaves it.
+        file.move(9)
+        assert file.read(4) == b"2345"

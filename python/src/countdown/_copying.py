@@ -76,7 +76,7 @@ def write_link(target: Path, link: Info) -> None:
 
 def write_file(target: Path, file: CountdownFile, info: Info, callback: Callback) -> None:
     if _is_special(target):
-        with target.open("wb") as pipe:
+        with _open_special(target) as pipe:
             send(file, pipe, callback)
         return
     with named_when_complete(target) as partial:
@@ -131,14 +131,23 @@ def _is_special(path: Path) -> bool:
     """Whether it leads to a pipe, a device or an open descriptor, which no file may replace."""
     with suppress(OSError):
         mode = path.stat().st_mode
-        return _is_descriptor(path) if stat.S_ISREG(mode) else not stat.S_ISDIR(mode)
+        return bool(_descriptor(path)) if stat.S_ISREG(mode) else not stat.S_ISDIR(mode)
     return False
 
 
-def _is_descriptor(path: Path) -> bool:
-    """Whether it leads through a link of ``/proc``, as ``/dev/stdout`` does."""
+def _open_special(path: Path) -> IO[bytes]:
+    """A file behind a descriptor keeps its bytes. This process's descriptor moves on too."""
+    if not path.is_file() or (link := _descriptor(path)) is None:
+        return path.open("wb")
+    if link.parent.resolve().is_relative_to(Path("/proc/self").resolve()):
+        return open(int(link.name), "wb", closefd=False)
+    return path.open("ab")
+
+
+def _descriptor(path: Path) -> Path | None:
+    """The link of ``/proc`` that it leads through, as ``/dev/stdout`` does."""
     while path.is_symlink():
         if path.parent.resolve().is_relative_to("/proc"):
-            return True
+            return path
         path = path.parent / path.readlink()
-    return False
+    return None

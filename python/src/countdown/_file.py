@@ -57,9 +57,7 @@ class CountdownFile(io.BufferedReader):
         return type(self), (requests, self.path, self.tell(), None, self.hash, False, self.size)
 
     def read(self, size: int | None = -1, /) -> bytes:
-        left = max(self.size - self.tell(), 0)
-        size = left if size is None or size < 0 else min(size, left)
-        return self._guard.repeatable(self, super().read, size)
+        return self._guard.repeatable(self, self._read, size)
 
     def readinto(self, buffer: "WriteableBuffer", /) -> int:
         return self._guard.repeatable(self, self._fill, memoryview(buffer).cast("B"))
@@ -81,6 +79,10 @@ class CountdownFile(io.BufferedReader):
 
     def move(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
         return super().seek(offset, whence)
+
+    def _read(self, size: int | None) -> bytes:
+        left = max(self.size - self.tell(), 0)
+        return super().read(left if size is None or size < 0 else min(size, left))
 
     def _fill(self, view: memoryview) -> int:
         filled = 0

@@ -1,4 +1,4 @@
-"""A file's new version has the group, ACL and mode of the old one, from before its first byte."""
+"""A file's new version has the old one's owner, group, ACL and mode, from before its first byte."""
 
 import errno
 import os
@@ -38,6 +38,8 @@ def _inherit(new: int, target: Path) -> None:
         else:
             os.removexattr(new, _ACL)
     os.fchmod(new, 0o600 | shared)
+    # Last, as only root may give a file away.
+    os.fchown(new, old.st_uid, -1)
 
 
 def _acl_of(file: Path | int) -> bytes:
