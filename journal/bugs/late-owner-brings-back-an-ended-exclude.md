@@ -1,6 +1,6 @@
 # After a restore, a late owner brings back an exclude that has ended
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ A home hands in the excludes that the backup may lack, even after `--allow-expos
 
 ## Fix
 
-None has been built. Dropping those patterns would expose the late owner's own private files. They could apply to its folder alone, as an outdated ignore file does.
+Once the share no longer waits for an owner's excludes, they take no file out of it unasked. `share` publishes nothing, and exits with 2 until `--exclude` or `--unexclude` answers. An exclude that lists no published file is handed in as before, even if it had ended.
+
+Two other designs were not built. Dropping the patterns would expose the late owner's private files. Applying them to its folder alone would leave in the share, in silence, a private file that the other owner had published.
 
 ## Test
 
-`scripts/known-bugs/operator/late-owner-brings-back-an-ended-exclude.py` is expected to fail.
+`restore::sharing_again::a_late_owner_is_asked_before_its_old_exclude_takes_a_file_out` in `tests/cli`. It replaces a script of the same story, which failed without the fix and passed with it. An old ignore file meets the same check, but has no test.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::doubts::Doubts;
 use super::ignore_texts::{as_in_release_0_3, as_meant, hash, leaves_out_all_of};
-use super::since_backup::SinceBackup;
+use super::since_backup::{SinceBackup, mark};
 use super::wording::named;
 use super::{Share, turn};
 use crate::input::shown;
@@ -70,6 +70,14 @@ impl Facts<'_> {
         let mut ancestors = self.live.iter().flat_map(|(share, _)| &share.ancestors);
         group != self.group && !ancestors.any(|it| it.0 == group && number < it.1)
     }
+
+    /// Whether the share was published since its last restore, and does not wait for this device's excludes.
+    fn has_gone_on(&self) -> bool {
+        self.live.is_some_and(|(share, myself)| {
+            share.unconfirmed.is_none()
+                && self.basis.excludes.iter().any(|it| !it.ignore_texts.contains(&mark(myself)))
+        })
+    }
 }
 
 /// The excludes of one publication.
@@ -78,6 +86,8 @@ pub(super) struct Rules {
     /// The same, for the ledger.
     pub published: ShareExcludes,
     pub doubts: Doubts,
+    /// Whether they hand in excludes from before a restore, for which the share waits no longer.
+    pub are_late: bool,
     withheld: Withheld,
     /// The text of the ignore file: the folder's if that has changed it, and else the one last published.
     listed: String,
@@ -136,7 +146,8 @@ impl Share {
             Some(_) if is_restored => before.patterns.clone(),
             Some(_) => Vec::new(),
         };
-        if folders_last.is_some_and(|it| facts.may_have_lost(it)) {
+        let has_restored_record = folders_last.is_some_and(|it| facts.may_have_lost(it));
+        if has_restored_record {
             untold =
                 joined(folders.last.iter().flat_map(|it| it.patterns.clone()).collect(), &untold);
         }
@@ -210,6 +221,7 @@ impl Share {
             excludes,
             published,
             doubts,
+            are_late: (is_restored || has_restored_record) && facts.has_gone_on(),
             withheld,
             listed,
             text_to_record: is_settled.then_some(folders.text_hash),

@@ -8,6 +8,7 @@ mod excludes;
 mod folders;
 mod hashes;
 mod ignore_texts;
+mod late_excludes;
 mod later_work;
 mod links;
 mod newest;

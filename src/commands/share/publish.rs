@@ -212,6 +212,7 @@ impl Share {
                 &self.name,
             )?;
         }
+        self.require_no_late_exclusion(&start.rules, &start.basis, &proposal.excluded)?;
         // A lost version may have new names anywhere.
         let is_later = proposal.continues.is_some_and(|it| Some(it) != start.basis.newest);
         let new_in = if is_later { Scope::everything() } else { scope };

@@ -241,3 +241,29 @@ fn a_job_does_not_pass_over_a_version_that_only_a_mirror_has_seen() {
         assert_eq!(ran.stderr.contains("`vault` holds"), has_partner_published, "{ran:?}");
     }
 }
+
+#[test]
+fn a_late_owner_is_asked_before_its_old_exclude_takes_a_file_out() {
+    for (answer, files) in [("--unexclude *.mov", 5), ("--exclude *.mov", 4), ("", 4)] {
+        let sandbox = Sandbox::new();
+        let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+        admin.ok("owners reel --add partner");
+        group.back_up();
+        shell(&sandbox, "cp -a reel copy");
+        partner.ok(&format!("{SECOND} --exclude *.mov"));
+        admin.ok(FIRST);
+        drop(serving);
+        group.restore(" --trust-all", &[&partner]);
+        let _serving = [admin.start("serve"), partner.start("serve")];
+        admin.ok(&format!("{FIRST} --allow-exposure"));
+        // An exclude that takes nothing out needs no answer.
+        if !answer.is_empty() {
+            write(sandbox.path("reel/cut.mov"), "movie");
+            admin.ok(&format!("{FIRST} --unexclude *.mov"));
+            let refusal = partner.refused(2, SECOND);
+            assert!(refusal.contains("`cut.mov`") && refusal.contains("--unexclude `*.mov`"));
+        }
+        assert_eq!(partner.json(format!("{SECOND} {answer}").trim())["files"], files);
+        assert_eq!(partner.json(SECOND)["files"], files);
+    }
+}
