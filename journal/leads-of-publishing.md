@@ -9,4 +9,4 @@
 | A rebuild brings back a dropped file | Read only | With no record it is the same as a backup, so it [stays refused](bugs/remade-directory-is-refused.md) |
 | A download is shared whole on the publisher's device, and deleted | Real processes, with no mirror | Reads of an unchanged file exit with 6, until the main folder is shared again. Not mended |
 | A fresh download cannot take back another owner's `chmod +x` | Real processes | It exits with 2, and names `--allow-revert`. A stale copy has the same events. Not mended |
-| `prune` trusts the publisher's stamps | Nothing | Unknown |
+| `prune` trusts the publisher's stamps | Rot in the publisher's disk image | [A loss, now fixed](bugs/prune-counts-on-a-rotten-file.md) |

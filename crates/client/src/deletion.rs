@@ -180,15 +180,23 @@ impl Copies<'_> {
         if stores.is_empty() && !self.has_store_as_publisher() {
             return Ok((Leave::None, Vec::new()));
         }
+        let kept = self.client.kept_versions(self.share.name.clone()).await?;
+        let (staying, going): (Vec<_>, Vec<_>) =
+            kept.iter().partition(|version| prune.keeps(version, as_of));
+        let stays = |number| staying.iter().any(|it| it.view.is_some_and(|it| it.number == number));
+        let latest = stores.iter().map(|it| it.latest).max().unwrap_or(0);
+        let has_all = |it: &Store| it.latest == latest && *it.scope == everything;
+        if latest > 0 && !(stays(latest) && stores.iter().any(has_all)) {
+            // Sizes and times do not show rot. This check withdraws a rotten file, which then fails the next.
+            let read = Check::Outside { root: newest };
+            self.at(&self.share.publisher, self.publisher.as_ref(), read).await.ok();
+        }
         let at_publisher =
             self.at_publisher(Check::Held { root: newest, scope: everything.clone() });
         let Err(lack) = at_publisher.await else {
             return Ok((Leave::Elsewhere(newest), Vec::new()));
         };
 
-        let kept = self.client.kept_versions(self.share.name.clone()).await?;
-        let (staying, going): (Vec<_>, Vec<_>) =
-            kept.iter().partition(|version| prune.keeps(version, as_of));
         // `None` if that version goes. An error if the device does not say.
         let keeps_latest = async |store: &Store<'_>| {
             let is_latest = |it: &&&KeptVersion| {

@@ -104,20 +104,50 @@ fn a_dismissed_mirror_keeps_its_copy_when_it_runs_the_command_itself() {
     assert!(has(&cluster, TREE, "one/cut"));
 }
 
-#[test]
-fn unshare_reads_the_copy_that_it_counts_on() {
-    let cluster = show();
-    // To the library this is as rot in the files, which leaves their sizes and times as they were.
+/// To the library this is as rot in the files, which leaves their sizes and times as they were.
+fn rot_at_the_publisher(cluster: &Cluster) {
     let trees = cluster.path("homes/admin/library/shares/reel/0.trees");
     let mut bytes = fs::read(&trees).unwrap();
     bytes[32..].fill(0);
     fs::write(trees, bytes).unwrap();
+}
+
+#[test]
+fn unshare_reads_the_copy_that_it_counts_on() {
+    let cluster = show();
+    rot_at_the_publisher(&cluster);
     assert!(cluster.admin().refused(2, "unshare reel").contains("--last-copy"));
 
     cluster.admin().ok("share reel --name reel");
     cluster.stop("admin");
     cluster.admin().ok("unshare reel");
     assert!(!cluster.path(TREE).exists(), "a publisher need not be serving");
+}
+
+#[test]
+fn prune_reads_the_publishers_copy_before_a_mirrors_latest_version_goes() {
+    for is_rotten in [true, false] {
+        let cluster = show();
+        cluster.stop("peer-1");
+        write(cluster.path("reel/one/cut"), noise("recut", MIB));
+        cluster.admin().ok("share reel --name reel --allow-unmirrored");
+        if is_rotten {
+            rot_at_the_publisher(&cluster);
+        }
+        let refusal = cluster.admin().refused(if is_rotten { 2 } else { 6 }, "prune reel --keep 1");
+        assert_eq!(refusal.contains("may have the last copy"), is_rotten, "{refusal}");
+    }
+}
+
+#[test]
+fn prune_reads_the_publishers_copy_before_it_frees_a_narrowed_mirror() {
+    let cluster = show();
+    cluster.share(&[("notes", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1 --path two");
+    rot_at_the_publisher(&cluster);
+    let ran = cluster.admin().run("prune reel --keep 1");
+    assert!(ran.code != 0 && ran.stderr.contains("the last copy"), "{ran:?}");
+    assert!(has(&cluster, "homes/peer-1", "one/cut"));
 }
 
 #[test]

@@ -160,7 +160,11 @@ impl Library {
                     }
                     mark.is_some()
                 };
-                self.has_all(version, (&Scope::everything(), None), is_outside)
+                let reads_on = |_: &SharePath| {
+                    has_failed.store(true, Relaxed);
+                    goes_on()
+                };
+                self.has_all_but(version, (&Scope::everything(), None), is_outside, reads_on)
                     && !has_failed.load(Relaxed)
                     && stored()?.sole.is_disjoint(&marked.lock())
                     && plain.known.lock().iter().flat_map(File::open).all(|it| is_synced(&it))
