@@ -1,6 +1,6 @@
 # `share` keeps a lost file that nobody has, and `get` then fails
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,10 @@ In release 0.6 too: no, it deletes the file.
 
 ## Fix
 
-`share --wait` now states the doubt and its answers before it waits, and `--allow-shrink` ends the failure. The cause remains, and no fix for it was built. The mirrors' reports lag, so going by them could delete a confirmed frame. `share` would have to ask each appointed mirror for the file, and delete it only if all answer that they lack it.
+Before it keeps a lost file, `share` asks the file's mirrors, the publisher and its own library. If all say that they lack it, the file is deleted, also from an earlier doubt or under `--keep-deleted`. See `crates/mirror/src/unheld.rs`.
+
+The mirrors' reports lag, so a report only ever spares a file. So does a peer that is off, or whose store's disk is away. A file that was kept for good meanwhile needs `--delete-unseen --path FILE`.
 
 ## Test
 
-`scripts/known-bugs/writes/kept-file-that-no-mirror-has.py` is expected to fail.
+`slips_and_twins::a_lost_file_goes_once_every_mirror_says_that_it_never_got_it` in `tests/cli`. The tester's script failed without the fix, and passed with it.

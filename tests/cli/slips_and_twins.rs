@@ -205,3 +205,26 @@ fn a_later_tasks_black_frame_is_no_rename_of_one_that_was_retaken() {
         task("job", "echo 3 > 3; echo black > 4", "");
     }
 }
+
+#[test]
+fn a_lost_file_goes_once_every_mirror_says_that_it_never_got_it() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, share) = (cluster.admin(), "share job --name show --path sh");
+    let work = |script| shell(&cluster, &format!("{VERBS}\nmkdir -p job/sh; cd job/sh; {script}"));
+    work("w a b c d");
+    admin.ok(share);
+    admin.ok("mirror add show --to peer-1");
+    cluster.stop("peer-1");
+    work("w 1.tmp 2.tmp");
+    admin.ok(&format!("{share} --allow-unmirrored"));
+    work("rm 1.tmp; w 1");
+    let ran = admin.run(&format!("{share} --allow-unmirrored"));
+    assert!(ran.code == 2 && ran.stderr.contains("keeps `sh/1.tmp`"), "{ran:?}");
+
+    work("rm 2.tmp a; w 2");
+    cluster.restart("peer-1");
+    admin.ok(&format!("{share} --keep-deleted --wait"));
+    let cap = admin.ok("grant show --to agent-1 --reads 99");
+    cluster.agent(1).ok(&format!("get {cap} copy"));
+    shell(&cluster, r#"cd copy/sh; test "$(echo *)" = "1 2 a b c d""#);
+}

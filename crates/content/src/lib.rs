@@ -66,7 +66,7 @@ pub use library::{
     Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, LeftOut, Library,
     LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, Proposal,
     Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey, Unshareable, Watched,
-    Whence, Withheld, Withhold, Written, has_stores, object_path, originals_in,
+    Whence, Withheld, Withhold, Written, has_stores, mark_of_path, object_path, originals_in,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -15,6 +15,7 @@ use crate::attempt::Attempt;
 use crate::calls::{Gains, LONGEST_EXCHANGE, SIGN_OF_LIFE, call, exchange_while_at_work, lost};
 use crate::holding::{Holding, LocalShare};
 use crate::manifests::{ask_for_frame, dial};
+use crate::store::Store;
 use crate::tended::Memory;
 use crate::wait::SILENCE_LIMIT;
 use crate::{Replicator, blocking};
@@ -158,6 +159,10 @@ pub(crate) fn unconfirmed(
         if !is_held || !(is_past || is_named()?.is_some_and(|it| it.hash == file.hash)) {
             places.push(place);
         }
+    }
+    // A disk that is away may have them.
+    if !places.is_empty() {
+        Store(&share.home).require_in_reach(&share.name)?;
     }
     Ok(places)
 }

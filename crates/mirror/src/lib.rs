@@ -35,6 +35,7 @@ mod tree;
 mod turns;
 mod twice;
 mod unasked;
+mod unheld;
 mod upkeep;
 mod wait;
 mod withdrawn;
@@ -55,6 +56,7 @@ pub use offers::{OtherOffers, offer};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::{fetched_folder, is_a_mirrors_own};
+pub use unheld::held_nowhere;
 pub use upkeep::{ask_for_missing_manifests, ask_what_is_held, verify_former_copy};
 pub use wait::{
     Awaited, Wanted, find_unmirrored, nudge, require_unshare_heard, unreached, wait_for_copies,

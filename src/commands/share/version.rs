@@ -9,8 +9,10 @@ use countdown_client::Client;
 use countdown_content::{
     Allowed, Excludes, Library, LibraryError, Loss, Publishing, ShareOptions, Shared,
 };
+use countdown_mirror::held_nowhere;
 use countdown_model::command::Version;
 use countdown_model::query::{Publication, ShareView, VersionView};
+use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 use indicatif::HumanBytes;
 use tokio::task::block_in_place;
@@ -62,6 +64,7 @@ impl Share {
             allowed,
             deletions: round.deletions.clone(),
             held_elsewhere: start.held_elsewhere(),
+            held_nowhere: BTreeSet::new(),
             earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
             last_record: round.last_record.clone(),
             listed: None,
@@ -95,6 +98,16 @@ impl Share {
             options.publishing = Some(Publishing { listed: Some(listed.into()), ..publishing });
             shared = read(&options);
         }
+        if let (Ok(draft), Some(share), Some(publishing)) =
+            (&shared, start.live(), &mut options.publishing)
+        {
+            let spared = block_in_place(|| self.spared_files(library, draft))?;
+            publishing.held_nowhere =
+                held_nowhere((client, library), share, scope, &spared).await?;
+            if !publishing.held_nowhere.is_empty() {
+                shared = read(&options);
+            }
+        }
         if let (Err(LibraryError::Conflicts(paths)), Some(_)) = (&shared, &round.delivered) {
             let refusal = changes::undoing(paths.clone(), &self.name);
             bail!(changes::Undeliverable {
@@ -104,6 +117,21 @@ impl Share {
         }
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
         self.review_gaps(&shared, start, round, context.out).map(|()| shared)
+    }
+
+    /// The lost files that the `draft` keeps, each with the number of a version that has it.
+    fn spared_files(&self, library: &Library, draft: &Shared) -> Result<Vec<(AwaitedFile, u64)>> {
+        let (spared, mut files) = (&proposal(draft).spared_since, Vec::new());
+        if !spared.is_empty() {
+            let version = library.unbound_catalog(&self.name, draft.version.root)?;
+            for (path, number) in spared {
+                let file = version.kind_of(path)?.and_then(|it| it.file());
+                files.extend(
+                    file.map(|it| (AwaitedFile::new(path.clone(), it.size, it.hash), *number)),
+                );
+            }
+        }
+        Ok(files)
     }
 
     /// Refuses a version that lacks what was asked for, and names what else it leaves out.

@@ -106,7 +106,7 @@ pub(super) fn of_store(store: &Path, progress: impl Fn() -> ControlFlow<()>) -> 
 }
 
 /// The same on every device, whatever it has at that path.
-pub(super) fn of_path(path: &SharePath) -> FileMark {
+pub fn of_path(path: &SharePath) -> FileMark {
     shortened(blake3::hash(path.as_str().as_bytes()))
 }
 

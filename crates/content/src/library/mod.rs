@@ -63,6 +63,7 @@ pub use self::inventory::{Hashes, OBJECTS, object_path};
 pub use self::lacking::{Files, Mirrored, Survey};
 use self::layout::Layout;
 pub use self::layout::{STORES, STORES_MARK, has_stores};
+pub use self::marks::of_path as mark_of_path;
 pub use self::old_stores::OldFiles;
 pub use self::originals::originals_in;
 pub use self::problems::Problem;

@@ -146,6 +146,7 @@ impl Show {
                 untraced: self.ledger.untraced,
                 deletions: self.deletions.clone(),
                 held_elsewhere: vec![Scope::everything()],
+                held_nowhere: Default::default(),
                 ancestors: self.ledger.ancestors.clone(),
                 withdrawn_since_backup: HashMap::new(),
                 patterns: Vec::new(),

@@ -71,6 +71,8 @@ pub struct Publishing {
     pub deletions: Deletions,
     /// The paths that other devices keep copies of, whether those are running or off.
     pub held_elsewhere: Vec<Scope>,
+    /// The lost files among them that every device has said it lacks.
+    pub held_nowhere: BTreeSet<SharePath>,
     /// The excludes that the newest version was made with, if they differ from the run's.
     pub earlier_excludes: Option<Arc<Excludes>>,
     /// Empty, unless a watch has [kept](Proposal::keep_record) one.
@@ -91,6 +93,8 @@ pub struct Proposal {
     pub is_only_emptied: bool,
     /// Those of them that their owner may have meant to delete.
     pub in_doubt: BTreeSet<SharePath>,
+    /// Those of them that are as the folder had them, each with the number of a version that has it.
+    pub spared_since: Vec<(SharePath, u64)>,
     /// The deletions that the watch of a job's folder leaves to a plain `share`.
     pub undecided: BTreeSet<SharePath>,
     /// The deletions that are not [due](Deletions::OnlyDue).

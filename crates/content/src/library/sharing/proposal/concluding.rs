@@ -48,7 +48,9 @@ impl Comparison<'_> {
             || self.head.origin.is_recorded_since(self.publishing.untraced);
         let spared =
             Vec::from_iter(merge.behind.iter().filter(|it| self.paths[*it].is_cleared).cloned());
+        let own = spared.iter().filter(|it| self.paths[*it].base() == self.paths[*it].newest);
         Proposal {
+            spared_since: own.map(|it| (it.clone(), self.paths[it].recorded.seen_in)).collect(),
             is_only_emptied: !has_new_work && spared.iter().any(|it| !self.former.contains_key(it)),
             in_doubt: &self.in_doubt & &merge.behind,
             spared,

@@ -21,8 +21,9 @@ impl Comparison<'_> {
         }
         let is_held = |path: &SharePath| {
             let copy = || newest.and_then(|it| it.copy_of(path).ok()?);
-            publishing.held_elsewhere.iter().any(|it| it.covers(path))
-                || copy().is_none_or(|it| !it.is_gone(path))
+            !publishing.held_nowhere.contains(path)
+                && (publishing.held_elsewhere.iter().any(|it| it.covers(path))
+                    || copy().is_none_or(|it| !it.is_gone(path)))
         };
         for (item, fate) in self.sparing_fates((run, scan), only)? {
             // A doubt must not refuse the file or link that has taken a folder's name.
@@ -137,7 +138,9 @@ impl Comparison<'_> {
             self.paths.entry(path.clone()).and_modify(|it| it.recorded = recorded);
         }
         if *deletions != Deletions::Confirmed {
-            let spared = base::spare(&mut self.paths, |path, _| open.contains_key(path));
+            let spared = base::spare(&mut self.paths, |path, _| {
+                open.contains_key(path) && !self.publishing.held_nowhere.contains(path)
+            });
             self.in_doubt.extend(spared.into_iter().filter(|_| *deletions != Deletions::Kept));
         }
     }
