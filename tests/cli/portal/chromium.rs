@@ -18,14 +18,7 @@ pub struct Chromium<'a> {
 
 impl<'a> Chromium<'a> {
     pub fn start(sandbox: &'a Sandbox) -> Self {
-        let log = sandbox.path("chromedriver.log");
-        let mut driver = sandbox.command("chromedriver");
-        driver.arg("--port=0").env("HOME", sandbox.path("")).stdout(File::create(&log).unwrap());
-        let _driver = Process::spawn(&mut driver);
-        let port: u16 = eventually("chromedriver listens", || {
-            let log = fs::read_to_string(&log).ok()?;
-            log.split_once("successfully on port ")?.1.split_once('.')?.0.parse().ok()
-        });
+        let (_driver, port) = eventually("chromedriver gets a port", || start_driver(sandbox));
         let args = [
             "--headless",
             // CI runs as root, for which Chromium has no sandbox.
@@ -175,4 +168,20 @@ impl Drop for Chromium<'_> {
     fn drop(&mut self) {
         self.request("DELETE", "", "");
     }
+}
+
+/// `None` if it lost its port: it picks one that is free in IPv6, and needs the same in IPv4.
+fn start_driver(sandbox: &Sandbox) -> Option<(Process, u16)> {
+    let log = sandbox.path("chromedriver.log");
+    let mut command = sandbox.command("chromedriver");
+    command.arg("--port=0").env("HOME", sandbox.path("")).stdout(File::create(&log).unwrap());
+    let driver = Process::spawn(&mut command);
+    let port = eventually("chromedriver listens", || {
+        let log = fs::read_to_string(&log).ok()?;
+        if log.contains("port not available") {
+            return Some(None);
+        }
+        log.split_once("successfully on port ")?.1.split_once('.')?.0.parse().ok().map(Some)
+    })?;
+    Some((driver, port))
 }
