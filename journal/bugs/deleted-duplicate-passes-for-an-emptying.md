@@ -16,7 +16,7 @@ A job edited one file and deleted three, one of which had the bytes of a file th
 
 ## Fix
 
-A deleted file whose bytes remain in an untouched file counts as kept. It is still a deletion, and no rename.
+An untouched file stands for one deleted file with its bytes, which then counts as kept. That is still a deletion, and no rename. At first it stood for any number, which [lost frames](empty-marks-vouch-for-lost-frames.md).
 
 ## Test
 

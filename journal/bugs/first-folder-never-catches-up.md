@@ -25,3 +25,5 @@ Deleting them was weighed and dropped. `get` deletes only what it wrote, and a f
 ## Test
 
 `a_fetch_names_the_withdrawn_file_that_keeps_its_first_folder_from_sharing` in `tests/cli/restore/sharing_again.rs`.
+
+`a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted` copies a shared folder with its record. Its exact list of `left` names gained the two files that had stayed unnamed.

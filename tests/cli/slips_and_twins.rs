@@ -18,9 +18,10 @@ use Outcome::{Asks, Goes, Stays};
 /// The name, what `sh` has at first beside `1`, the change to `sh`, and the outcome.
 type Story = (&'static str, &'static str, &'static str, Outcome);
 
-/// `w` writes each file's usual bytes, and `e` others. `anew` makes the whole folder again.
+/// `w` writes each file's usual bytes, and `e` others. All `*.done-mark` are equal.
+/// `anew` makes the whole folder again.
 const VERBS: &str = r#"
-    w() { for it; do mkdir -p $(dirname $it); echo $it > $it; done; }
+    w() { for it; do mkdir -p $(dirname $it); echo ${it##*.done-} > $it; done; }
     e() { for it; do echo other $it > $it; done; }
     anew() { top=$(dirname $PWD); cd /; rm -rf $top; mkdir -p $top/sh; cd $top/sh; }"#;
 
@@ -72,6 +73,12 @@ fn in_a_jobs_folder_that_adds_files() {
     let stories = [
         ("the next task", "2", "rm *; w 3", Stays),
         ("the next task, with its log", "log", "rm 1; w 2; e log", Stays),
+        (
+            "one of many equal marks stays",
+            "2 3 0.done-mark 1.done-mark 2.done-mark 3.done-mark",
+            "rm [1-3]*; w 4",
+            Stays,
+        ),
         ("a scene stays", "2 scene", "rm 1 2; w 3", Stays),
         ("frames in numbered folders", "7/f.exr 8/f.exr scene2", "rm -r 1 7 8; w cut.mov", Stays),
         ("a texture stays", "2 3 sky_4k scene", "rm 1 2 3; w 4", Stays),

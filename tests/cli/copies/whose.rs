@@ -55,7 +55,7 @@ fn a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted() {
     let done = agent.json(&format!("{get} --delete"));
     assert_eq!(
         (&done["deleted"], &done["left"]),
-        (&json!([]), &json!(["render", "sh1/cut", "sh2"]))
+        (&json!([]), &json!(["render", "sh1/cut", "sh2", "sh1/edited", "sh2/frame"]))
     );
     let texts = shell(&cluster, "cd out; cat render sh1/redone* sh1/.countdown-kept-1.redone");
     assert_eq!(texts, "mine\nretake\nsh1/redone\n");

@@ -87,8 +87,8 @@ impl Tally {
         }
         let gone = within.iter().filter(|it| it.1.is_gone());
         let gone = HashSet::<_>::from_iter(gone.filter_map(|it| State::content(it.1.base())));
-        // To delete a duplicate of an untouched file loses no bytes.
-        let duplicated = HashSet::<_>::from_iter(within.iter().filter_map(|(path, it)| {
+        // To delete a duplicate of an untouched file loses no bytes. That file too stands for only one.
+        let mut duplicated = HashSet::<_>::from_iter(within.iter().filter_map(|(path, it)| {
             let content = State::content(it.folder).filter(|content| gone.contains(content));
             content.filter(|_| it.folder == it.base() && is_untouched(path))
         }));
@@ -104,7 +104,7 @@ impl Tally {
             let is_same = now == Some(content)
                 || arrivals.get_mut(&content).filter(|it| **it > 0).map(|it| *it -= 1).is_some();
             let is_gone = sides.is_gone() && !sides.is_excluded;
-            let is_duplicate = is_gone && duplicated.contains(&content);
+            let is_duplicate = is_gone && !is_same && duplicated.remove(&content);
             tally.same += usize::from(is_same || is_duplicate);
             tally.edited += usize::from(!is_same && !sides.is_gone());
             tally.lost += usize::from(!is_same && is_gone && !is_duplicate);
