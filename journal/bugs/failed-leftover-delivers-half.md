@@ -22,4 +22,4 @@ A writer is [still missed](unseen-failure-delivers-half.md) if it fails before t
 
 ## Test
 
-`a_lone_leftover_that_writes_and_fails_between_two_looks_fails_the_job` in `src/stragglers.rs`.
+`a_leftover_that_writes_and_fails_between_two_looks_fails_the_job` in `src/stragglers.rs`.

@@ -20,7 +20,7 @@ Every earlier version of the mirror is looked for on mirrors that hold as much. 
 
 ## Test
 
-`a_removal_names_an_earlier_version_that_no_other_mirror_has_all_of` in `crates/ledger/tests/ledger/endings/roles.rs`. `remove_names_the_top_ups_that_it_ends_and_the_grants_that_stay` and `removing_an_administrator_names_the_grantors_that_stay` in `tests/cli/receipts/endings.rs`.
+`a_removal_names_an_earlier_version_that_no_other_mirror_has_all_of` in `crates/ledger/tests/ledger/endings/roles.rs`. `remove_names_the_top_ups_that_it_ends_and_leaves_no_grant_of_an_owner_that_it_made` and `removing_an_administrator_names_the_grantors_that_stay` in `tests/cli/receipts/endings.rs`.
 
 ## Cost
 

@@ -22,4 +22,4 @@ The cost is that two pairs of `start_transaction` and `end_transaction` do not n
 
 ## Test
 
-`test_a_transaction_that_is_started_again_delivers_the_second_try` in `python/tests/test_transactions.py`.
+The row `after_a_second_start` in `python/tests/test_transactions.py`.

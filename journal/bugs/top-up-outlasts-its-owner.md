@@ -20,7 +20,7 @@ It keeps what each owner added to a capability that another issued. That ends wi
 
 ## Test
 
-`crates/ledger/tests/ledger/endings/top_ups.rs`, and `remove_names_the_top_ups_that_it_ends_and_the_grants_that_stay` in `tests/cli/receipts/endings.rs`.
+`crates/ledger/tests/ledger/endings/top_ups.rs`, and `remove_names_the_top_ups_that_it_ends_and_leaves_no_grant_of_an_owner_that_it_made` in `tests/cli/receipts/endings.rs`.
 
 ## Cost
 

@@ -347,6 +347,31 @@ def test_a_transaction_holds_what_its_workers_write_by_url(
     assert not write.arrived()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="cached-transaction-drops-anothers-file"
+)
+@pytest.mark.filterwarnings("ignore:a transaction was cancelled")
+@pytest.mark.parametrize("layer", ["simplecache::", "filecache::", "blockcache::"])
+def test_a_failed_transaction_leaves_what_an_unrelated_task_writes_by_url(
+    writer: str, source: Path, layer: str
+) -> None:
+    url = f"{layer}countdown://{writer}/out/other"
+
+    async def fail() -> None:
+        with failing(fsspec.url_to_fs(url)[0]):
+            await asyncio.sleep(0)
+
+    async def write() -> None:
+        with fsspec.open(url, "wb") as file:
+            file.write(b"x")
+
+    async def both() -> None:
+        await asyncio.gather(fail(), write())
+
+    asyncio.run(both())
+    assert (source / "out/other").exists()
+
+
 def test_a_refused_delivery_names_and_keeps_the_rest(fs: CountdownFileSystem, writer: str) -> None:
     told = r"plate' \(kept in .*last' \(kept in "
     with pytest.warns(match=told), pytest.raises(ValueError, match="is taken"), fs.transaction:
