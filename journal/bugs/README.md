@@ -14,6 +14,9 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
+- [A delegation of frames reads inside a folder that is named like a frame](delegated-frames-read-a-folder.md)
+- [A holder is refused the very range of frames that it was granted](granted-range-is-refused-to-its-holder.md)
+- [A publisher that has left a share can be charged for twice its quota](publisher-charged-twice-its-quota.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
@@ -21,20 +24,17 @@ Those are model-labelled.
 ### Counts, windows and refills
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
-- [A receiver that stops cleanly in an outage forfeits writes](stopped-receiver-forfeits-writes.md)
 
 ### Backups and restores
 
-- [`mirror list` forgets later work once its mirror publishes](publishers-later-work-is-not-listed.md)
+- [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
+- [After a restore and another folder's `share`, a job's later frame is refused](later-frame-is-refused.md)
+- [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
 - [A rehearsal's `prune` deletes the replaced files that release 0.6 kept](rehearsal-prunes-files-of-0-6.md)
-- [A rehearsal's `prune` or `unshare` deletes the real mirror's files](rehearsal-prunes-the-real-store.md)
-- [A folder that was last shared in a rehearsal is refused after a real restore](rehearsal-spoils-the-real-restore.md)
 
 ### Publishing and excludes
 
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
-- [`share` keeps a lost file that nobody has, and `get` then fails](kept-file-that-no-mirror-has.md)
-- [After a restore, a late owner brings back an exclude that has ended](late-owner-brings-back-an-ended-exclude.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
 - [A build that makes its directory again is refused](remade-directory-is-refused.md)
 - [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
@@ -46,10 +46,12 @@ Those are model-labelled.
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
 - [Half of a file is published if its writer cannot be seen](reopened-file-published-half.md)
+- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 
 ### Full mirrors
 
 - [`cp -a` of a mirror's tree makes equal files one](copy-of-a-mirrors-tree-joins-files.md)
+- [A removal dismisses the only copy of a whole folder that was deleted](leaver-takes-the-only-mirror.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
 
 ### On-demand mirrors
@@ -60,21 +62,26 @@ Those are model-labelled.
 
 ### Pruning and unsharing
 
-- [A former publisher with a small disk fails every `prune`](small-home-fails-every-prune.md)
+- [A prune cannot drop only some versions of an inherited store](inherited-versions-fail-a-prune.md)
+- [A prompt `prune` refuses a pinned reader's unchanged files](prompt-prune-refuses-unchanged-files.md)
+- [`unshare` cannot tell a true copy on sshfs from a view of a mirror](unshare-refuses-a-copy-on-sshfs.md)
 
 ### Serving peers
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
 - [A crash lost the last second of the read log](crash-loses-read-log.md)
+- [A test of a revoked, stuck reader ran into the peer's cut-off](revoked-stuck-reader-is-cut-off.md)
 
 ### The client, and its choice of a peer
 
+- [Single jobs of a farm wait 300 to 800 ms while its mirrors are cold](cold-farm-holds-single-jobs.md)
 - [Where reads still miss the 200 ms](late-reads.md)
 - [Lost packets after a cut keep a read going for over 10 s](losses-after-a-cut-prolong-a-read.md)
+- [One lying peer could hide a file](lying-peer-hides-a-file.md)
 
 ### Downloads
 
-- [`get --delete --replace` leaves a withdrawn file in the folder that published it](first-folder-never-catches-up.md)
+- [After a restore, `get --delete --adopt` leaves a withdrawn file](adopt-after-a-restore-leaves-a-file.md)
 - [The first update of a copy by release 0.6 undoes a `chmod -x`](first-update-undoes-a-chmod.md)
 - [`--passes 1` runs out if a job runs `get` once for each file](get-for-each-file-runs-out.md)
 - [On FAT or FUSE, `get` takes a user's true copy for its own](get-takes-a-true-copy-on-fat.md)
@@ -95,6 +102,7 @@ Those are model-labelled.
 
 ### Python
 
+- [A failed transaction under a caching layer drops another task's file](cached-transaction-drops-anothers-file.md)
 - [A failed transaction delivers the files of its slower tasks](failed-transaction-delivers-late-tasks.md)
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
@@ -121,30 +129,13 @@ Those are model-labelled.
 - [A mirror that reads a grantor's disk can forge claims](forged-claims.md)
 - [Units that came back went to peers that had frozen while they waited](frozen-peers-get-returned-units.md)
 
-### Backups and restores
-
-- [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
-
-### Publishing and excludes
-
-- [What a job had added under release 0.4 was dropped after the upgrade](job-before-upgrade-dropped.md)
-
 ### Watching, and finished files
 
-- [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
 - [A stopped `share` held up an artist's save](stopped-share-holds-writer.md)
-
-### The client, and its choice of a peer
-
-- [One lying peer could hide a file](lying-peer-hides-a-file.md)
 
 ### The mount, and `run`
 
 - [A mount refuses a shot after a top-up, if the worker also missed one](mount-refuses-shot-beside-missing-one.md)
-
-### Python
-
-- [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 
 ## Fixed
 
@@ -186,6 +177,7 @@ Those are model-labelled.
 - [`leave` keeps the leaver's second administrator, and names no role](leave-keeps-and-hides-roles.md)
 - [A large `leave` stops the group](leave-stops-the-group.md)
 - [The pinned grants of an owner that ended with a leaver stayed](leavers-owner-leaves-pinned-grants.md)
+- [Delegations under a share that its publisher has left fill its quota](left-share-still-fills-a-quota.md)
 - [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
 - [A manager's removal is judged by an incomplete list](managers-removal-is-misjudged.md)
 - [A manager's wait ends while units are out](managers-wait-is-untrue.md)
@@ -221,6 +213,7 @@ Those are model-labelled.
 - [An owner that resigns is told that its write grant stays](resigning-owner-is-told-a-write-grant-stays.md)
 - [After a revert, a listed version could not be granted by its number](reverted-version-not-granted.md)
 - [`revoke --path` missed a link's earlier target in three cases](revocation-misses-a-links-earlier-target.md)
+- [`revoke --path` exits 0, but skips a version whose peer is shut down](revocation-skips-a-stopped-peers-version.md)
 - [Revoking by frames ended a grant of another folder](revoke-by-frames-ends-bystander.md)
 - [Revoking by frames missed a grant of the same file](revoke-by-frames-misses-grant.md)
 - [A revocation by the path of a link misses the grants of its target](revoke-by-link-misses-target.md)
@@ -235,6 +228,7 @@ Those are model-labelled.
 - [Served figures lag](served-figures-lag.md)
 - [`shares` left out mirrors with large scopes](shares-omits-mirrors.md)
 - [Shutting out leaves no audit row](shutting-out-leaves-no-audit-row.md)
+- [A silent peer with old versions holds up `revoke --path`](silent-peer-delays-a-revocation.md)
 - [`--path /` granted the whole share](slash-grants-the-whole-share.md)
 - [A second owner's on-demand appointment lifted the first's limit](sponsor-overwritten.md)
 - [Taking a member out dismisses it as a manager, in silence](taking-out-dismisses-a-manager-in-silence.md)
@@ -281,6 +275,7 @@ Those are model-labelled.
 - [Two silent peers took a leaf's whole window](silent-peers-take-the-window.md)
 - [Slow commits were blamed on peers](slow-commits-blamed-on-peers.md)
 - [A voter that is sent a snapshot can deny a stop that it acknowledged](snapshot-drops-acknowledged-stop.md)
+- [A receiver that stops cleanly in an outage forfeits writes](stopped-receiver-forfeits-writes.md)
 - [Top up with leaves recalls nothing](top-up-with-leaves-recalls-nothing.md)
 - [A job whose count was used up took minutes to fail](used-up-count-hangs-job.md)
 - [Write reserve exceeds its writes](write-reserve-exceeds-its-writes.md)
@@ -309,6 +304,7 @@ Those are model-labelled.
 - [A large scope filled the answer for routes](large-scopes-fill-the-routes.md)
 - [A leader that was committing declared itself stalled](leader-stalls-while-it-commits.md)
 - [A member that missed a replacement makes no majority with the newcomer](majority-with-newcomer-stays-down.md)
+- [`grantor remove` of a mistyped key exited with 0](mistyped-grantor-is-called-removed.md)
 - [A grantor that moved while another was down left the group down](move-beside-reboot-stops-group.md)
 - [A home that was left behind under release 0.5 undoes a revocation](move-under-0-5-undoes-revocation.md)
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
@@ -339,14 +335,19 @@ Those are model-labelled.
 - [Going back to an earlier release publishes excluded files](going-back-publishes-excluded-files.md)
 - [After a restore, a job takes back a confirmed edit while the mirror has yet to start](job-passes-over-a-stopped-mirrors-work.md)
 - [After a restore, a job takes back another owner's later edit](job-passes-over-an-owners-later-work.md)
+- [What a rehearsal's killed `get` wrote was published in the real group](killed-get-of-a-rehearsal-is-published.md)
 - [A share that is later than the backup forgets another owner's exclude](later-share-forgets-an-exclude.md)
 - [After an upgrade and a restore, an owner's later work is called outdated](later-work-of-0-5-is-called-behind.md)
 - [After a restore, a folder's old version numbers bring back a withdrawn file](lost-numbers-return-a-withdrawn-file.md)
 - [After a restore, nothing named a later mirror that had later work](mirror-list-misses-later-work.md)
 - [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
+- [After a restore, a job passed over another owner's still later work](path-passes-over-still-later-work.md)
 - [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
+- [`mirror list` forgets later work once its mirror publishes](publishers-later-work-is-not-listed.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
 - [A rehearsal's `prune` deletes the files that real deliveries replaced](rehearsal-prunes-replaced-files.md)
+- [A rehearsal's `prune` or `unshare` deletes the real mirror's files](rehearsal-prunes-the-real-store.md)
+- [A folder that was last shared in a rehearsal is refused after a real restore](rehearsal-spoils-the-real-restore.md)
 - [A rehearsed restore makes the real group refuse the folder's edits](rehearsal-stops-the-real-share.md)
 - [What a rehearsal's `get --delete` removes is then deleted from the real share](rehearsals-get-deletes-real-work.md)
 - [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
@@ -391,12 +392,14 @@ Those are model-labelled.
 - [After a restore, a running watch never published again](restore-watch-left-behind.md)
 - [After a restore, a mirror whose home was older than its store lost later work](restore-with-older-mirror-home.md)
 - [After a restore, a mirror that first started without its store's disk lost later work](restore-without-store-disk.md)
+- [After a restore, a link's `granted` row lacked its label](restored-link-lacks-its-label.md)
 - [A publisher that a restore did not trust served again only once it shared again](restored-publisher-cannot-serve-again.md)
 - [After a restore, a team's devices outlasted its removal](restored-team-outlasts-its-removal.md)
 - [A second restore of one backup publishes a file that was withdrawn after it](second-restore-brings-back-a-withdrawn-file.md)
 - [Restoring the right backup after one that was too old lost a share's earlier versions](second-restore-loses-versions.md)
 - [After a restore, `share` advises deleting a mirror's only copy of later work](share-advises-deleting-later-work.md)
 - [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
+- [After a restore, `grant --writes` succeeded before any `share`](writes-granted-before-the-first-share.md)
 
 ### Connections and relays
 
@@ -463,11 +466,14 @@ Those are model-labelled.
 - [A slate in the next task deletes the last task's frames](held-frames-pass-for-renames.md)
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
+- [What a job had added under release 0.4 was dropped after the upgrade](job-before-upgrade-dropped.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
 - [A job cannot replace its own subfolder with a link or a file](jobs-folder-cannot-become-a-file.md)
 - [A job's `.countdownignore` that loses a line exposes files unasked](jobs-ignore-file-exposes-unasked.md)
 - [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
+- [`share` keeps a lost file that nobody has, and `get` then fails](kept-file-that-no-mirror-has.md)
 - [A kept `sky_4k.exr` deletes the last task's frames](kept-texture-deletes-the-last-task.md)
+- [After a restore, a late owner brings back an exclude that has ended](late-owner-brings-back-an-ended-exclude.md)
 - [A later task's black frame is refused as withdrawn](later-black-frame-is-refused.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
 - [Lost node blocks its retry](lost-node-blocks-its-retry.md)
@@ -493,6 +499,7 @@ Those are model-labelled.
 - [`share --path` through a link deleted that path](path-through-link-deletes.md)
 - [`cp -r` of an old backup undoes a fix](plain-copy-of-backup-undoes-a-fix.md)
 - [After a power cut, an empty file replaces a confirmed frame](power-cut-publishes-empty-frame.md)
+- [`prune` deletes the last good copy of a file that has rotted at the publisher](prune-counts-on-a-rotten-file.md)
 - [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
 - [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
 - [The advice after a rebuild deletes other folders' frames](rebuild-advice-deletes-others-frames.md)
@@ -565,9 +572,9 @@ Those are model-labelled.
 - [A watch of the old folder undid the work in the new one](old-watch-undoes-work.md)
 - [An open file leaves the share when its folder is renamed under a watch](open-file-leaves-with-its-folder.md)
 - [A watch of one path published an unmounted disk as a deletion](path-with-disk-away.md)
+- [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
 - [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
 - [A file that was still open was published after a minute](rest-outweighs-open-writer.md)
-- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 - [A `touch` got half of another user's file published](second-close-publishes-half.md)
 - [A file's other name was published 10 s late](second-name-published-late.md)
 - [A file server's slow clock cut the rest to 3 s](slow-clock-publishes-half.md)
@@ -666,6 +673,7 @@ Those are model-labelled.
 - [On a disk with no hard links, the tree kept old bytes](tree-without-links-keeps-old-bytes.md)
 - [Equal files and empty folders passed `mirror allow --bytes`](twins-pass-limit.md)
 - [Two mirrors used one folder as their store](two-mirrors-in-one-folder.md)
+- [A mistyped `mirror add --path` stayed appointed if its wait failed](typo-stays-appointed.md)
 - [After the upgrade, a mirror's earlier versions still lay in its working folder](upgrade-leaves-versions-in-working-folder.md)
 - [An upgraded mirror logged every file as failed](upgraded-mirror-logs-every-file-as-failed.md)
 - [A user's folder that was named as a version was taken for the mirror's](users-folder-named-as-a-version.md)
@@ -745,6 +753,7 @@ Those are model-labelled.
 - [A mirror that was away carried out `unshare` on what had become the last copy](r7b-late-unshare.md)
 - [A full mirror deleted the only whole version, for a publisher that had no files](r7c-full-mirror-drops-tree.md)
 - [A slow `share` took back an `unshare`](share-takes-back-an-unshare.md)
+- [A former publisher with a small disk fails every `prune`](small-home-fails-every-prune.md)
 - [The version that a mirror kept as the last copy could not be granted](spared-version-cannot-be-granted.md)
 - [After a large revocation, `unshare` said that live capabilities name the share](unshare-after-large-revocation.md)
 - [`unshare` took the last copy after a mirror had published one folder](unshare-after-path.md)
@@ -763,6 +772,7 @@ Those are model-labelled.
 - [`unshare` said that an intact folder no longer had its files](unshare-refuses-touched-folder.md)
 - [`unshare` reported a copy freed while its disk was away](unshare-with-store-away.md)
 - [`unshare` took the only good copy of a file that had rotted at the publisher](unshare-with-withdrawn.md)
+- [A watch and a receiver outlasted an `unshare`](watch-outlasts-an-unshare.md)
 
 ### Serving peers
 
@@ -828,6 +838,7 @@ Those are model-labelled.
 - [`get` changed the time and mode of the user's own equal file](equal-file-loses-its-time.md)
 - [With very few descriptors, `get` blames the peers](few-descriptors-blame-peers.md)
 - [`get` panicked when it could start no more threads](few-threads-crash-get.md)
+- [`get --delete --replace` leaves a withdrawn file in the folder that published it](first-folder-never-catches-up.md)
 - [A full home lost the record in silence](full-home-loses-record.md)
 - [`get --delete` took the only copy of a file that a pinned grant named](get-deletes-granted-version.md)
 - [`get --delete` deleted files that the device served as another share](get-deletes-in-another-share.md)
@@ -1051,6 +1062,7 @@ Those are model-labelled.
 - [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
 - [Four small wrong answers of Python and the gateway](small-wrong-answers.md)
 - [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
+- [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 - [A failed transaction dropped another coroutine's file](transaction-cancels-another-coroutine.md)
 - [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
@@ -1180,6 +1192,7 @@ Those are model-labelled.
 
 - [A closed pipe turned a failure into exit 0](closed-pipe-is-success.md)
 - [A command crashed as it ended](crash-at-exit.md)
+- [`--dry-run` passed an unknown holder, and a count that was too large](dry-run-passes-what-would-fail.md)
 - [`grantor keys` exited 1 when its reader left](grantor-keys-fails-under-head.md)
 - [Idle after an old disk](idle-after-an-old-disk.md)
 - [Idle lists busy devices](idle-lists-busy-devices.md)
@@ -1197,6 +1210,8 @@ Those are model-labelled.
 
 - [A test of routers forbade a failover](artists-test-forbade-a-failover.md)
 - [The simulation's checker wanted units in a record that never gets any](checker-and-void-records.md)
+- [A browser test waited for a driver that had lost its port](chromedriver-lost-its-port.md)
+- [The test of a large record used an emptied folder](large-records-test-had-no-files.md)
 - [A runtime file that was moved stays locked for a moment after its release](moved-runtime-file-stays-locked.md)
 - [The simulation's last probes waited for every sweep](probes-waited-for-sweeps.md)
 - [The simulation's liar lied after the storm](simulated-liar-outlasts-the-storm.md)
