@@ -18,10 +18,18 @@ Each tester was independent, used the real programs, and left out the bugs that 
 | | Access and mirrors | 1 | 3 | 4 | 2 | 9 |
 | | Reading | 0 | 2 | 3 | 0 | 3 |
 | At 0552ab10 | Restores, grantors and passes | 3 | 2 | 5 | 1 | 7 |
+| At cfd53881 | The core, with a check of clients' records | 0 | 1 | 0 | 3 | 1 |
+| | Clients and connectors | 3 | 5 | 7 | 2 | 7 |
+| | The operator's tools | 4 | 2 | 3 | 2 | 4 |
+| The leads, at 01e683a5 | Publishing and deliveries | 4 | 0 | 2 | 4 | 7 |
+| At eeac5c1c | Access and reading | 1 | 3 | 2 | 3 | 4 |
+| At a626cd24 | The later fixes. This pass was cut short | 1 | 0 | 0 | 0 | 1 |
 
 The number is not falling yet. The second pass took under half an hour, and 31 of its 39 finds came from fixes whose own scripts and tests all passed. Many were the other side of a new guard, which then refused ordinary work. Several losses came from accepting more: a rebuilt folder, or fsspec's own paths.
 
 The later passes found 78, and 39 of those came from fixes. The rule for emptied folders has now brought new losses both times that it was chosen. It guesses a task from the names of files, and each tester found other names. CI found one more, in which [the upgrade stopped a sound grantor](bugs/upgrade-outvotes-a-sound-grantor.md).
+
+From cfd53881 on, testers reported 57, one of them twice, and 24 came from fixes. [The second reader of changed tests](second-reading-of-the-leads.md) found two more.
 
 ## The independent fault check
 

@@ -36,6 +36,7 @@ Those are model-labelled.
 
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
+- [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A build that makes its directory again is refused](remade-directory-is-refused.md)
 - [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
 - [A scratch folder's emptying can pass for deletions](scratch-folder-passes-for-a-trim.md)
@@ -91,6 +92,7 @@ Those are model-labelled.
 - [`unmount --check` passes a job that went by an old listing and skipped its last frame](check-misses-a-skipped-last-frame.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
+- [A job once missed the signal that `run` should pass on](job-misses-a-passed-signal.md)
 - [`run` delivers half a file if the job hides its writer's failure](unseen-failure-delivers-half.md)
 
 ### The gateway
@@ -107,6 +109,7 @@ Those are model-labelled.
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
 - [A Python lender's loan stays live if its machine is lost](lost-lender-keeps-its-loan.md)
+- [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
 
 ### Writes
@@ -120,6 +123,8 @@ Those are model-labelled.
 ### Teams and links
 
 - [After a portal's kill, a `delivered` row can count bytes that never left](killed-portal-counts-unsent-bytes.md)
+- [`rclone copy` of a link exits 0 after 2,000 files of a folder](rclone-copies-one-page.md)
+- [`rclone copy` exits 0 without the files that a link refused](rclone-skips-refused-files.md)
 
 ## Limits
 
@@ -446,6 +451,7 @@ Those are model-labelled.
 - [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)
 - [An emptied scratch folder withdraws an excluded frame](emptied-scratch-withdraws-lapsed-frames.md)
 - [Emptied whole folder deletes frames](emptied-whole-folder-deletes-frames.md)
+- [One empty file vouches for many lost ones](empty-marks-vouch-for-lost-frames.md)
 - [In a share that was once unshared, `--unexclude` brings back a withdrawn file](ended-exclude-returns-a-withdrawn-file.md)
 - [A task's empty marker is taken for the rename of a deleted one](equal-marker-refuses-next-task.md)
 - [Sharing an exact copy let a stale folder through](exact-copy-then-revert.md)
@@ -503,7 +509,6 @@ Those are model-labelled.
 - [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
 - [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
 - [The advice after a rebuild deletes other folders' frames](rebuild-advice-deletes-others-frames.md)
-- [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A sole owner's rebuilt or moved folder is refused](rebuilt-folder-is-refused.md)
 - [A link in a folder's record had its target emptied](record-follows-links.md)
 - [A folder that was replaced by its own copy is refused a deletion](remade-folder-refused-deletion.md)
@@ -999,6 +1004,7 @@ Those are model-labelled.
 - [A closed compressed file was never delivered](closed-compressed-file-is-not-delivered.md)
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
 - [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
+- [A DuckDB query of Parquet now and then fails on a short read](duckdb-gets-a-short-read.md)
 - [DuckDB fails on Parquet through the Python package](duckdb-races-seek-and-read.md)
 - [A generator that was ended dropped its open file in silence](ended-generator-drops-its-file.md)
 - [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
@@ -1039,6 +1045,7 @@ Those are model-labelled.
 - [Python's `get` named a file before it was on disk](python-get-names-unsynced-file.md)
 - [Python's `get` opens a private file to every user](python-get-opens-a-private-file.md)
 - [Python's `get` raised `RuntimeError` at a link that loops](python-get-raises-at-a-loop.md)
+- [Python's `get` to `/dev/stdout` erases the output so far](python-get-to-stdout-erases-the-output.md)
 - [Python's `get` to `/dev/stdout` loses files if the output is redirected](python-get-to-stdout-splits-the-output.md)
 - [Python's `get` made untrue copies unless it was a plain recursive one](python-get-untrue.md)
 - [Python's `get` wrote through a link of an earlier copy](python-get-writes-through-old-link.md)
@@ -1055,6 +1062,7 @@ Those are model-labelled.
 - [A refused file hung `multiprocessing.Pool`](refusal-hangs-pool.md)
 - [An exception that was raised again delivered half a file](reraised-error-delivers-half.md)
 - [A transaction that was started again delivered nothing](restarted-transaction-delivers-nothing.md)
+- [Python's `get`, run by root, shuts a user out of their own file](roots-get-shuts-out-the-owner.md)
 - [Ending an inner transaction twice cancels the outer one in silence](second-end-cancels-the-outer-transaction.md)
 - [A second `start_transaction` loses all that the first one's threads write later](second-start-strands-its-workers.md)
 - [Workers that shared a cache folder found keys missing](shared-cache-loses-keys.md)
@@ -1064,7 +1072,6 @@ Those are model-labelled.
 - [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
 - [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 - [A failed transaction dropped another coroutine's file](transaction-cancels-another-coroutine.md)
-- [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
 - [A transaction dropped the files of forked workers](transaction-drops-workers-files.md)
 - [A transaction that is ended from another task or thread delivers nothing](transaction-ended-elsewhere-delivers-nothing.md)

@@ -1,6 +1,6 @@
 # A DuckDB query of Parquet now and then fails on a short read
 
-Area: Python. State: fixed.
+Area: python. State: fixed.
 
 ## Found by
 

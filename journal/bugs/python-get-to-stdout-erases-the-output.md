@@ -1,6 +1,6 @@
 # Python's `get` to `/dev/stdout` erases the output so far
 
-Area: Python. State: fixed.
+Area: python. State: fixed.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # `rclone copy` of a link exits 0 after 2,000 files of a folder
 
-Area: portal. State: open.
+Area: people. State: open.
 
 ## Found by
 

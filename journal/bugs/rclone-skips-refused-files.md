@@ -1,6 +1,6 @@
 # `rclone copy` exits 0 without the files that a link refused
 
-Area: portal. State: open.
+Area: people. State: open.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Rebuild cannot go back
 
-Area: publishing. State: fixed.
+Area: publishing. State: open.
 
 ## Found by
 

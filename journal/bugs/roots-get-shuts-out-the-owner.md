@@ -1,6 +1,6 @@
 # Python's `get`, run by root, shuts a user out of their own file
 
-Area: Python. State: fixed.
+Area: python. State: fixed.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # One thread's failed transaction cancelled another's write
 
-Area: python. State: fixed.
+Area: python. State: open.
 
 ## Found by
 
