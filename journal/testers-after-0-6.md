@@ -29,7 +29,7 @@ The number is not falling yet. The second pass took under half an hour, and 31 o
 
 The later passes found 78, and 39 of those came from fixes. The rule for emptied folders has now brought new losses both times that it was chosen. It guesses a task from the names of files, and each tester found other names. CI found one more, in which [the upgrade stopped a sound grantor](bugs/upgrade-outvotes-a-sound-grantor.md).
 
-From cfd53881 on, testers reported 57, one of them twice, and 24 came from fixes. [The second reader of changed tests](second-reading-of-the-leads.md) found two more.
+From cfd53881 on, testers reported 52, one of them twice, and 24 came from fixes. [The second reader of changed tests](second-reading-of-the-leads.md) found two more.
 
 ## The independent fault check
 
@@ -54,3 +54,12 @@ Six more played f49d4a58 in the same way, under a load of eight to nine times th
 | `links` | 11045 | 33 | 49 | Failed the 200 ms twice, and one check of a receipt's figures |
 
 A receipt now counts the units of a renewed capability's earlier ids, and the checker lacks that rule. All three capabilities whose figures failed had been renewed.
+
+Four more played 92439890 beside CI, under a load of six to eight times the cores.
+
+| Profile | Seed | Faults | Worst leak | Verdict |
+|---|---|---|---|---|
+| `whole` | 23001 | 67 | 46 | Failed the 200 ms twice, and two checks of one receipt's figures, which named more units than the audit. Neither was traced |
+| `reserves` | 23002 | 66 | 36 | Passed |
+| `studio` | 23003 | 77 | 19 | Passed |
+| `on-demand` | 23004 | 79 | 49 | Passed |

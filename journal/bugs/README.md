@@ -1224,4 +1224,5 @@ Those are model-labelled.
 - [The simulation's liar lied after the storm](simulated-liar-outlasts-the-storm.md)
 - [The simulation missed its planted "acknowledge before the write"](simulation-misses-early-acknowledgement.md)
 - [The simulation appointed a mirror before its unanswered dismissal took effect](simulation-outruns-a-dismissal.md)
+- [A test granted a whole share that had lost a file](test-grants-a-share-with-a-lost-file.md)
 - [A test needs `share` to end within 2 s](test-outlasts-the-wait-for-a-version.md)

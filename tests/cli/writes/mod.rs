@@ -402,7 +402,10 @@ fn knowing_a_file_that_the_receivers_folder_lacks_gives_no_right_to_replace_it()
     for (local, path) in [("theirs/a/f", "a/f"), ("known", "deleted")] {
         agent.ok(&format!("put {cap} {local} --path {path}"));
         assert_eq!(put(&cluster, &cap, "bad", path).code, 2, "{path}");
-        assert_eq!(published(&cluster, path), fs::read(cluster.path(local)).ok());
+        // No peer has `deleted` at first, so a grant of the whole share may be refused.
+        let read = cluster.admin().ok(&format!("grant reel --to agent-1 --reads 99 --path {path}"));
+        let got = agent.bytes(&format!("cat {read} {path}"));
+        assert_eq!(got, fs::read(cluster.path(local)).unwrap());
     }
     std::os::unix::fs::symlink("f", cluster.path("theirs/a/link")).unwrap();
     cluster.device("peer-1").ok("share theirs --name reel --path a");
