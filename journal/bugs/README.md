@@ -30,11 +30,13 @@ Those are model-labelled.
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
 - [After a restore and another folder's `share`, a job's later frame is refused](later-frame-is-refused.md)
 - [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
+- [A rehearsal's `prune` deletes the real store of a home that was moved](rehearsal-prunes-a-moved-homes-store.md)
 - [A rehearsal's `prune` deletes the replaced files that release 0.6 kept](rehearsal-prunes-files-of-0-6.md)
 
 ### Publishing and excludes
 
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
+- [A job cannot replace the folder that has most of its files with a link](next-task-cannot-link-its-folder.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
 - [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A build that makes its directory again is refused](remade-directory-is-refused.md)
@@ -104,11 +106,14 @@ Those are model-labelled.
 
 ### Python
 
+- [`end_transaction` in another task can deliver nothing](another-tasks-end-delivers-nothing.md)
 - [A failed transaction under a caching layer drops another task's file](cached-transaction-drops-anothers-file.md)
+- [A task that fails after `start_transaction` blocks later transactions](ended-task-blocks-all-transactions.md)
 - [A failed transaction delivers the files of its slower tasks](failed-transaction-delivers-late-tasks.md)
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
 - [A Python lender's loan stays live if its machine is lost](lost-lender-keeps-its-loan.md)
+- [A transaction on an object of its own cancels a write by URL](own-object-cancels-anothers-write.md)
 - [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
 
