@@ -1,0 +1,27 @@
+# `revoke --path` skips a link that is named after a path that no peer holds
+
+Area: access. State: open.
+
+## Found by
+
+An independent tester of the core.
+
+## How it showed
+
+Only a partial mirror still has a pinned version. `revoke --share` names a path that this mirror lacks, and a link that it has. The command exits with 0, and the grant of the link's target in that version stays live.
+
+That breaks C27: docs/capabilities.md says that each grant is revoked that is pinned to an earlier version and covers what the path led to there. With the link alone, the grant is revoked. It showed in 3 of 3 runs.
+
+In release 0.6 too: yes, as that follows no link in an earlier version.
+
+## Cause
+
+`targets_unless_gone` in `src/commands/spelling.rs` leaves its loop at the first item that is `NotHere`, and takes the whole version for gone. A partial mirror says that of single paths, so the items that sort later are never looked up.
+
+## Fix
+
+None yet. Go on with the next item. [The path that no peer holds](unmirrored-link-keeps-its-target.md) may be a link too.
+
+## Test
+
+`scripts/known-bugs/grantors/unheld-path-hides-a-later-link.py`.
