@@ -1,0 +1,27 @@
+# `revoke --path` of numbered folders also revokes what their links lead to
+
+Area: access. State: open.
+
+## Found by
+
+An independent tester of the core.
+
+## How it showed
+
+An owner revokes the shots `sh###@10-20x10`, one of which has a symbolic link to the assets. Every grant of the assets is revoked too, and that cannot be undone. Naming `sh010` and `sh020` one by one spares them.
+
+docs/capabilities.md says that a sequence can name folders, and that links inside a named folder are not followed (C27, D38). It showed in 3 of 3 runs. With a link to the top of the share, every grant of the share ended.
+
+In release 0.6 too: yes.
+
+## Cause
+
+`linked_frames` in `src/commands/link_targets.rs` wants the frames that are links themselves, but takes every link that their scope covers, at any depth.
+
+## Fix
+
+None yet. Keep only the links whose parent is the sequence's folder.
+
+## Test
+
+`scripts/known-bugs/grantors/revoking-numbered-folders-ends-other-grants.py`.
