@@ -232,7 +232,7 @@ impl Replica {
     }
 
     /// While the members change, it takes a majority of both the old and the new.
-    fn is_majority(&self, members: &BTreeSet<DeviceId>) -> bool {
+    pub fn is_majority(&self, members: &BTreeSet<DeviceId>) -> bool {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let mut groups = metrics.membership_config.membership().get_joint_config().iter();

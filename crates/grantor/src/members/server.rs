@@ -142,7 +142,10 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
         // An old disk may lack the tombstone of a former member, whose chain stays valid.
         Opening::Introduce(group, _, chain) => {
             let is_member = |key| admit_member(node, *group, key).is_ok();
-            let is_proven = node.replica().is_some_and(|it| !it.in_majority())
+            // Nobody is added without a sole voter, so that one is an old copy. It commits by itself,
+            // and would bring those entries into the group.
+            let is_alone = |it: &Replica| it.is_majority(&[it.members.me()].into());
+            let is_proven = node.replica().is_some_and(|it| !it.in_majority() && !is_alone(&it))
                 && !has_tombstone(node, from)
                 && chain.proves(*group, from, |key| is_member(key) && !has_tombstone(node, key));
             is_proven.then_some(()).ok_or(Refusal::Denied("it needs no such member".into()))

@@ -393,3 +393,29 @@ async fn a_member_that_missed_two_replacements_makes_a_majority_with_the_last_ne
         assert_revoked(&cluster, &group, cap).await;
     }
 }
+
+/// It commits by itself, and Raft takes no committed entry back. It must stay a rival that `status`
+/// shows, and not bring another ledger into the group.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_home_of_the_only_voter_takes_no_introduction() {
+    let (mut cluster, group) = Cluster::founded(1).await;
+    cluster.stop(0).await;
+    let backup = (cluster.members[0].drive.image(), cluster.members[0].roster.lock().clone());
+    cluster.start(0).await;
+    for _ in 0..2 {
+        add_another(&mut cluster, &group).await;
+    }
+    cluster.agree().await;
+
+    cluster.cut_power(0).await;
+    cluster.members[0].drive.restore(backup.0);
+    *cluster.members[0].roster.lock() = backup.1;
+    // The newcomers introduce themselves twice a second, so also while it stores its vote.
+    cluster.members[0].drive.set_exact_latency(Duration::from_millis(600));
+    cluster.start(0).await;
+    eventually("a majority", || cluster.grantor(0).stats().in_majority.then_some(())).await;
+    cluster.members[0].drive.set_exact_latency(Duration::ZERO);
+    sleep(Duration::from_secs(3)).await;
+    let status = cluster.grantor(0).status();
+    assert_eq!((status.role, status.voters), (Role::Leader, vec![key(&cluster, 0)]));
+}
