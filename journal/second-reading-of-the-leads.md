@@ -12,8 +12,8 @@ A model that wrote none of them read the changed tests, oracles, models and scri
 | `random_show/folders`, the oracle | Any folder that has lost most of its files may keep them, or delete them. `may_have_doubts` allows exit 2 even for a job's next task, and no run with `--path` clears it | Demand the table's row where the oracle is sure of what the folder saw |
 | `random_show/owners` | After a watch, 0 and "new work was published" pass whatever `codes` says. Without a watch it is exact | Allow the doubt only if `leftovers` has a file |
 | `busy_mirrors`, the overwrite | It wants one success in ten tries, and excuses an exit 7 from 1.5 s, where the manual says 2 s. Only slow stagings are repeated, so a reader that never waits still fails | Sound enough, as a simulated clock tests the same wait. Time it from the refusal |
-| `lifetimes`, the dismissed cache | The limit of 50 s became 120 rounds: 30 s of pauses, and commands of any length. Each round also commits a top-up, so the group is never quiet | Drop the top-up, and bound the whole time |
-| `operating`, `status` | It asks again until a peer serves, so a false state at first passes | Repeat only while that peer is shown as cut off |
+| `lifetimes`, the dismissed cache | The limit of 50 s became 120 rounds: 30 s of pauses, and commands of any length. Each round also commits a top-up, so the group is never quiet | Done: no top-up, and 30 s in all |
+| `operating`, `status` | It asks again until a peer serves, so a false state at first passes | Done: it repeats only while that peer is shown as cut off |
 | `job_folders`, two deleted tests | The rebuild that goes back is refused again, but `rebuild-cannot-go-back` says fixed. The open bug's script has only a deleted directory. The backup with no record is no longer put back by real `rsync` | Call it open, and add the lost record with off, on, off to that script |
 | Scripts `busy-dispatcher-starves-other-jobs`, `late-reads-as-peers-go-deaf` | Stories of the scheduler replace them. No test plays either load on real processes | Keep both as scenarios, with their limits |
 | The simulation's operator | Any abandoned addition may be answered "no such name" | Accept that only if no log has the addition |

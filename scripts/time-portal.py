@@ -125,7 +125,10 @@ class Studio:
 
 class Chromium:
     def __init__(self, stack: contextlib.ExitStack) -> None:
-        _, port = stack.enter_context(started("chromedriver --port=0", r"fully on port (\d+)"))
+        # It picks a port that is free in IPv6, and exits if that is taken in IPv4.
+        port, ready = "", r"(?:fully on port |port not available)(\d*)"
+        while not port:
+            _, port = stack.enter_context(started("chromedriver --port=0", ready))
         self.url = f"http://127.0.0.1:{port}/session"
         args = ["--headless", "--no-sandbox", "--autoplay-policy=no-user-gesture-required"]
         args += ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]

@@ -12,7 +12,7 @@ An overloaded CI run. Two portal tests logged `bind() failed: Address already in
 
 ## Fix
 
-The harness starts it again when it prints `port not available`. `scripts/time-portal.py` does not.
+The harness starts it again when it prints `port not available`. So does `scripts/time-portal.py`.
 
 ## Test
 

@@ -26,4 +26,4 @@ It costs the grantors one small query from each such mirror in that time. `revok
 
 `a_cache_is_emptied_however_its_mirror_is_dismissed` in `tests/cli/lifetimes.rs`.
 
-The test's first form passed without the fix, as the old round fitted within a test's patience. It now allows 30 s of pauses, with a command to the group after each, so that a busy machine gets longer.
+The test's first form passed without the fix, as the old round fitted within a test's patience. It now allows 30 s in all, in which the group is quiet.

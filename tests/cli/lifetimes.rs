@@ -80,14 +80,10 @@ fn a_cache_is_emptied_however_its_mirror_is_dismissed() {
     for line in ["revoke --holder peer-1", "mirror deny admin --on peer-2", "remove agent-2"] {
         admin.ok(line);
     }
-    // The pauses add up to 30 s, and the manual says about 10. Each round also waits for the grantors'
-    // disks and for the mirrors, so a busy machine gets longer.
-    let are_emptied = (0..120).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(250));
-        admin.ok(&format!("top-up {cap} --reads 1"));
-        caches.iter().all(|it| !is_cached(&it.1))
-    });
-    assert!(are_emptied, "a dismissed mirror keeps its cache");
+    let dismissed = std::time::Instant::now();
+    eventually("all are empty", || caches.iter().all(|it| !is_cached(&it.1)).then_some(()));
+    // The manual says about 10 s.
+    assert!(dismissed.elapsed().as_secs() < 30, "a dismissed mirror keeps its cache");
 }
 
 #[test]

@@ -139,10 +139,10 @@ fn status_names_the_leader_and_silent_peers_and_works_with_no_majority() {
     cluster.kill("peer-1");
     cluster.stop("peer-2");
     // On a starved machine the running peer can be cut off for a moment.
-    let status = eventually("a peer serves", || {
+    let status = eventually("the running peer is not cut off", || {
         let status = cluster.admin().json("status");
-        let serves = status["peers"].as_array()?.iter().any(|it| it["state"] == "serving");
-        serves.then_some(status)
+        let is_cut_off = |it: &Value| it["name"] == "admin" && it["state"] == "cut_off";
+        (!status["peers"].as_array().unwrap().iter().any(is_cut_off)).then_some(status)
     });
     let states = |rows: &Value| {
         let mut states: Vec<_> = rows.as_array().unwrap().iter().map(|row| &row["state"]).collect();
