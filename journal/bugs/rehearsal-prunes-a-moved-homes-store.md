@@ -1,6 +1,6 @@
 # A rehearsal's `prune` deletes the real store of a home that was moved
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/backups.md says that the copy changes nothing in such a store. In release 0
 
 ## Fix
 
-None yet. The store could record every home of the same group that uses it.
+The store also records the group, and [stays with that group](../stores-outside-a-home.md) unless the recorded home itself has moved on.
 
 ## Test
 
-`scripts/known-bugs/operator/rehearsal-prunes-a-moved-homes-store.py`. It showed in 3 of 3 runs, and its control passes.
+`a_store_whose_recorded_home_is_gone_stays_with_its_group` in `tests/cli/restore/rehearsals.rs`. The tester's script passed too.

@@ -1,6 +1,6 @@
 # A rehearsal's `prune` deletes the replaced files that release 0.6 kept
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ Their names have no group, and nothing else records it.
 
 ## Fix
 
-Naming the group was the attempt, and protects all later files. If no `prune` deleted the older ones, every upgraded receiver would keep them for good. A client cannot ask whether its group is a restored one. Rehearse in a copy of the folder.
+A restored group deletes only the files that name it. We had held that a client cannot ask whether its group is a restored one. It can: `Query::Origin` of the first share names the group that made it.
+
+A group that was ever restored, even by an earlier release, so keeps the files of release 0.6 until their owner deletes them. A rehearsal from a backup with no share at all is not noticed.
 
 ## Test
 
-`scripts/known-bugs/operator/rehearsal-prunes-files-of-0-6.py` is expected to fail. It gives the file its name by a rename, and does not run release 0.6.
+`a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced` in `tests/cli/restore/going_on.rs`. It gives a file a name of that release, and does not run it.

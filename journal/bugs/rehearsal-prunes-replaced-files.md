@@ -20,7 +20,7 @@ A folder keeps a record for each group, but both groups use one receiving area, 
 
 A replaced file's name has its group, and `prune` leaves other groups' files. An area for each group was weighed: a restored group could then not settle the lost one's unconfirmed files.
 
-After a real restore, the lost group's replaced files stay until their owner deletes them. Those that release 0.6 kept name no group, and nothing else records it. Any group's `prune` [still deletes those](rehearsal-prunes-files-of-0-6.md).
+After a real restore, the lost group's replaced files stay until their owner deletes them. Those that release 0.6 kept name no group, and nothing else records it. [Only a group that was never restored](rehearsal-prunes-files-of-0-6.md) deletes those.
 
 ## Test
 

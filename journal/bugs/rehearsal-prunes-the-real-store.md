@@ -22,7 +22,7 @@ A store outside a home records that home's path in `.countdown-store/home`. Whil
 
 Recording the group was weighed and dropped, since a real restore changes the group just as a rehearsal does. Refusing the link in `grantor restore` would miss the homes that get `group.json` by hand.
 
-A store of release 0.6 is protected once its own `serve` has run. A rehearsal on another machine that reaches the disk but not the first home is not noticed. That needs a network disk, and was not staged. A real restore in a copy of a home, with the first left in place, needs that file deleted, as `mirror list` says.
+Stores of release 0.6, and rehearsals on another machine, [were mended later](rehearsal-prunes-a-store-with-no-known-home.md). A real restore in a copy of a home, with the first left in place, needs that file deleted, as `mirror list` says.
 
 ## Test
 

@@ -107,8 +107,11 @@ impl Prune {
             client.delete(&cleared).await?;
             let caches = client.on_demand_mirrors(name.clone()).await?;
             on_demand::refresh(client, name, &caches, "free its disk", context.out).await;
-            let received = countdown_receiver::areas(client, &context.home)?.remove(name);
-            bytes += received.map_or(Ok(0), |area| area.prune(client.group().roster().group))?;
+            if let Some(area) = countdown_receiver::areas(client, &context.home)?.remove(name) {
+                // A restored group has its first share from another group.
+                let (group, first) = (client.group().roster().group, client.origin(0).await?);
+                bytes += area.prune(group, first.group != group)?;
+            }
             let freed = free(context, client, name, cleared.leave()).await?;
             bytes += freed.bytes;
             if !(freed.has_withheld && tries.has_another().await?) {

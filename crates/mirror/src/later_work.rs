@@ -191,7 +191,12 @@ fn set_aside_unless(
     let records = ShareRecords::new(home);
     let unknown = records.unknown_versions(share)?;
     let Some(&latest) = unknown.first() else { return Ok(()) };
-    if Store(home).own_names(share).has_files().map_err(local)? && !are_safe(&unknown) {
+    let own = Store(home).own_names(share);
+    // Nothing is deleted from such a store, and it may yet pass to this group with its later work.
+    if own.is_another_groups() {
+        return Ok(());
+    }
+    if own.has_files().map_err(local)? && !are_safe(&unknown) {
         let aside = Store(home).link_aside(share, latest).map_err(local)?;
         name_objects(
             &aside,

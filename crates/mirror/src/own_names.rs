@@ -185,6 +185,13 @@ impl OwnNames {
         }
     }
 
+    /// Call it when the home has left `group`. It may be a copy of a home that is still in that group.
+    pub fn record_former_group(&self, group: GroupId) {
+        if !self.lies_in_own_home() && !self.is_anothers() {
+            self.first_home().record_group(group).ok();
+        }
+    }
+
     fn first_home(&self) -> FirstHome<'_> {
         let file = self.store.join(MARKS).join("home");
         FirstHome { file, store: &self.store, share: &self.share }

@@ -167,7 +167,10 @@ impl<'a> ShareRecords<'a> {
     pub(crate) fn with_later_work(&self) -> Result<Vec<Name>, Refusal> {
         let mut found = Vec::new();
         for name in self.shares()? {
-            let has_files = || Store(self.0).own_names(&name).has_files().map_err(local);
+            let has_files = || {
+                let own = Store(self.0).own_names(&name);
+                Ok::<_, Refusal>(own.is_another_groups() || own.has_files().map_err(local)?)
+            };
             if !self.unknown_versions(&name)?.is_empty() && has_files()? {
                 found.push(name);
             }
@@ -208,7 +211,8 @@ impl<'a> ShareRecords<'a> {
         name: &Name,
         mut record: Record,
     ) -> Result<(), Refusal> {
-        let group = client.group().roster().group;
+        let (group, own) = (client.group().roster().group, Store(self.0).own_names(name));
+        blocking(move || own.record_former_group(record.group)).await;
         let Some(id) = record.id.or(record.lost.as_ref().map(|it| it.id)) else { return Ok(()) };
         let share = match client.share(name.clone()).await {
             Ok(it) if it.id == id && record.is_of(&it, client.origin(id).await?) => Some(it),

@@ -151,11 +151,13 @@ impl Area {
     }
 
     /// Deletes the files that deliveries in `group` have replaced, but for those that one may yet put back.
-    /// A rehearsal's group has the same area as the real one. Returns their bytes.
-    pub fn prune(&self, group: GroupId) -> io::Result<u64> {
+    /// A rehearsal's group has the same area as the real one. So a group that `is_restored` also leaves
+    /// the files that name no group. Returns the deleted bytes.
+    pub fn prune(&self, group: GroupId, is_restored: bool) -> io::Result<u64> {
         let kept = self.all_replaced().into_iter().flat_map(fs::read_dir).flatten();
         let mut kept = kept.collect::<io::Result<Vec<_>>>()?;
-        kept.retain(|it| group_in(&it.file_name().to_string_lossy()).is_none_or(|it| it == group));
+        let is_own = |name: &str| group_in(name).map_or(!is_restored, |it| it == group);
+        kept.retain(|it| is_own(&it.file_name().to_string_lossy()));
         // After the listing, as a delivery is noted before it replaces anything.
         let log = crate::log::Log::open(&self.dir)?;
         let needed = Vec::from_iter(

@@ -234,6 +234,11 @@ fn a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced() {
     let cap = admin.ok("grant reel --to partner --writes 9 --overwrite");
     write(sandbox.path("cut"), "a slip");
     partner.ok(&format!("put {cap} cut --replace"));
+    // Release 0.6 named no group.
+    shell(
+        &sandbox,
+        "cd reel/.countdown/.received/*/replaced; echo > 1790000000-0123456789abcdef-old",
+    );
     drop(serving);
     group.back_up();
     let rehearser = sandbox.device("rehearser");
@@ -245,7 +250,9 @@ fn a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced() {
         let _serving = owner.start("serve");
         owner.ok(FIRST);
         owner.ok("prune reel --keep 1");
-        shell(&sandbox, &format!("{test} -e reel/.countdown/.received/*/replaced/*cut"));
+        for name in ["cut", "old"] {
+            shell(&sandbox, &format!("{test} -e reel/.countdown/.received/*/replaced/*{name}"));
+        }
     }
 }
 

@@ -3,9 +3,13 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use super::Group;
 use super::sharing_again::{FIRST, SECOND, shell, with_a_share};
 use crate::common::{Device, Process, Sandbox, eventually, write};
 use crate::hosts::{endpoints, start_grantors};
+
+const SHOW: &str = "share show --name show";
+const HOME_MARK: &str = "disk/show/.countdown-store/home";
 
 /// Restores `backup` in a copy of the administrator's home. Gives that, and the new grantors.
 fn rehearse(sandbox: &Sandbox) -> (Device<'_>, Vec<Process>) {
@@ -17,39 +21,115 @@ fn rehearse(sandbox: &Sandbox) -> (Device<'_>, Vec<Process>) {
     (rehearser, grantors)
 }
 
-#[test]
-fn a_store_behind_a_link_obeys_only_the_group_of_its_own_home() {
-    let sandbox = Sandbox::new();
-    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+/// `admin` mirrors `show` in `disk`, which has the only copy of the version that the capability names.
+fn with_a_linked_store(sandbox: &Sandbox) -> (Group<'_>, [Device<'_>; 2], String) {
+    let (mut group, [admin, partner], _serving) = with_a_share(sandbox);
     let home = admin.home.display();
-    shell(&sandbox, &format!("mkdir disk; ln -sT $PWD/disk {home}/mirrors"));
-    let share = "share show --name show";
+    shell(sandbox, &format!("mkdir disk; ln -sT $PWD/disk {home}/mirrors"));
     write(sandbox.path("show/cut"), "first take");
-    partner.ok(share);
+    partner.ok(SHOW);
     admin.ok("mirror allow partner");
     partner.ok("mirror add show --to admin");
     let cap = partner.ok("grant show --to partner --reads 99");
     write(sandbox.path("show/cut"), "second take");
-    partner.ok(&format!("{share} --wait"));
+    partner.ok(&format!("{SHOW} --wait"));
     group.back_up();
-    drop(serving);
+    (group, [admin, partner], cap)
+}
 
-    let (rehearser, _grantors) = rehearse(&sandbox);
-    shell(&sandbox, "cp -a show trial");
+/// Rehearses deletions, and gives the real group's servers once those have read under `cap`.
+fn assert_store_outlasts_a_rehearsal(sandbox: &Sandbox, cap: &str) -> [Process; 2] {
+    let (rehearser, _grantors) = rehearse(sandbox);
+    shell(sandbox, "cp -a show trial");
     rehearser.ok("share trial --name show");
     rehearser.ok("prune show --keep 1");
     rehearser.ok("unshare show");
-    shell(&sandbox, "grep -rq 'first take' disk; test -e disk/show/newest/cut");
+    shell(sandbox, "grep -rq 'first take' disk; test -e disk/show/newest/cut");
+    let [admin, partner] = ["admin", "partner"].map(|it| sandbox.device(it));
     let serving = [admin.start("serve"), partner.start("serve")];
     assert_eq!(partner.once_available(&format!("cat {cap} cut")).stdout, b"first take");
+    serving
+}
 
-    drop(serving);
+/// After a real restore, the mirror copies into its store and prunes it with no further step.
+fn assert_store_follows_a_restore(sandbox: &Sandbox, mut group: Group) {
+    let [admin, partner] = ["admin", "partner"].map(|it| sandbox.device(it));
     group.restore(" --trust-all", &[&partner]);
     let _serving = [admin.start("serve"), partner.start("serve")];
     write(sandbox.path("show/cut"), "third take");
-    partner.ok(&format!("{share} --wait"));
+    partner.ok(&format!("{SHOW} --wait"));
     partner.ok("prune show --keep 1");
-    shell(&sandbox, "! grep -rq 'first take' disk");
+    shell(sandbox, "! grep -rq 'first take' disk");
+}
+
+#[test]
+fn a_store_behind_a_link_obeys_only_the_group_of_its_own_home() {
+    let sandbox = Sandbox::new();
+    let (group, _, cap) = with_a_linked_store(&sandbox);
+    drop(assert_store_outlasts_a_rehearsal(&sandbox, &cap));
+    assert_store_follows_a_restore(&sandbox, group);
+}
+
+/// The store has last recorded its home at the place of the device `former`, or not at all.
+fn assert_store_stays_with_its_group(former: Option<&str>) {
+    let sandbox = Sandbox::new();
+    let (group, [admin, partner], cap) = with_a_linked_store(&sandbox);
+    shell(&sandbox, &format!("rm {HOME_MARK}"));
+    if let Some(former) = former.map(|it| sandbox.device(it)) {
+        let (home, place) = (admin.home.display(), former.home.display());
+        shell(&sandbox, &format!("mv -T {home} {place}"));
+        let serving = former.start("serve");
+        eventually("the home is recorded", || sandbox.path(HOME_MARK).exists().then_some(()));
+        partner.ok("mirror verify show");
+        drop(serving);
+        shell(&sandbox, &format!("mv -T {place} {home}"));
+    }
+    let serving = assert_store_outlasts_a_rehearsal(&sandbox, &cap);
+    partner.ok("mirror verify show");
+    drop(serving);
+    assert_store_follows_a_restore(&sandbox, group);
+}
+
+#[test]
+fn a_store_whose_recorded_home_is_gone_stays_with_its_group() {
+    assert_store_stays_with_its_group(Some("former"));
+}
+
+/// As on another machine.
+#[test]
+fn a_store_stays_with_its_group_though_a_copy_of_its_home_has_the_recorded_path() {
+    assert_store_stays_with_its_group(Some("rehearser"));
+}
+
+#[test]
+fn a_store_of_release_0_6_stays_with_its_group() {
+    assert_store_stays_with_its_group(None);
+}
+
+#[test]
+fn a_store_that_has_stayed_behind_in_a_real_restore_keeps_its_later_work_until_it_follows() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], _) = with_a_linked_store(&sandbox);
+    let serving = [admin.start("serve"), partner.start("serve")];
+    write(sandbox.path("show/later"), "later work");
+    partner.ok(&format!("{SHOW} --wait"));
+    drop(serving);
+    shell(&sandbox, &format!("rm {HOME_MARK} show/later"));
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    let list = || partner.ok("mirror list show");
+    eventually("the later work is named", || list().contains("later work").then_some(()));
+    partner.ok(&format!("{SHOW} --allow-revert --delete-unseen --allow-unmirrored"));
+    partner.run("prune show --keep 1");
+    eventually("the way out is named", || list().contains(HOME_MARK).then_some(()));
+
+    shell(&sandbox, &format!("rm {HOME_MARK}"));
+    partner.ok(&format!("{SHOW} --wait"));
+    partner.ok("prune show --keep 1");
+    shell(
+        &sandbox,
+        "grep -rq 'later work' disk/'show set aside '*; ! grep -rq 'first take' disk/show",
+    );
 }
 
 #[test]
