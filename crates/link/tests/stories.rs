@@ -649,3 +649,23 @@ fn a_join_at_a_grantor_that_freezes_ends_at_another_well_within_a_calls_limit() 
     device.reply(2, None);
     assert_eq!(device.wait(0), [(0, Step::Ended(None))]);
 }
+
+#[test]
+fn a_spare_path_is_asked_how_it_stands_when_it_takes_the_work() {
+    let mut device = Device::new();
+    device.call(QUESTION);
+    device.wait(0);
+    // Its handshake sat out a fault, and it knows no leader yet.
+    device.welcome(0);
+    device.link.on_welcome(device.now, key(1), 55 * MS, None);
+    device.wait(0);
+    device.reply(0, None);
+    device.wait(1_000);
+
+    device.hear(1, FromGrantor::Leader(LEADER));
+    assert_eq!(device.wait(1), [(0, Step::Ping(1))]);
+    device.hear(1, FromGrantor::Pong { in_majority: true, in_step: false, leader: LEADER });
+    device.call(QUESTION);
+    let search = (100, Step::Dial(2, Rank::Device));
+    assert_eq!(device.wait(100), [(0, Step::Call(1)), (50, Step::Ping(1)), search]);
+}

@@ -103,6 +103,25 @@ fn a_grantor_that_was_down_for_long_keeps_up_as_soon_as_it_is_back() {
 }
 
 #[test]
+fn a_grantor_that_loses_power_as_the_others_greet_it_keeps_up_as_soon_as_it_is_back() {
+    for (seed, moment) in (0..200).map(|seed| (seed, seed % 50)) {
+        let (mut world, holders) = founded(seed);
+        let follows = |m: &Machine| m.inspect(|g| g.status().leader != Some(g.endpoint().device));
+        let follower = world.machines.iter().position(|m| follows(m) == Some(true)).unwrap();
+        world.machines[follower].kill(true);
+        pass(&mut world, 100);
+        world.machines[follower].start();
+        pass(&mut world, moment);
+        world.machines[follower].kill(false);
+        grant(&mut world, &holders);
+        let committed = world.machines.iter().filter_map(applied).max();
+        world.machines[follower].start();
+        pass(&mut world, 1_000);
+        assert!(applied(&world.machines[follower]) >= committed, "still behind in seed {seed}");
+    }
+}
+
+#[test]
 fn a_grantor_that_missed_a_replacement_makes_a_majority_with_the_newcomer() {
     for (mut world, holders) in (0..12).map(founded).filter(|(world, _)| world.size == 3) {
         let [replaced, stays, away, newcomer] = [0, 1, 2, 3];

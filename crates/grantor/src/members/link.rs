@@ -149,10 +149,15 @@ impl Driver {
     }
 
     async fn connect_and_pump(&mut self, retry: &mut Backoff) -> io::Result<()> {
-        let mut connection = self.route.dial().await?;
+        // A greeting can fall silent too.
+        let beside = sleep(HEARTBEAT).then(|()| self.route.greet());
+        let (mut connection, ping) = tokio::select! {
+            biased;
+            greeted = self.route.greet() => greeted?,
+            Ok(greeted) = beside => greeted,
+        };
         retry.reset();
-        // The dial may have waited out an outage, so its time says nothing of the distance.
-        let mut round_trip = RoundTrip::new(time_ping(&mut connection).await?, MIN_PING_WAIT);
+        let mut round_trip = RoundTrip::new(ping, MIN_PING_WAIT);
         let mut distance = round_trip;
         loop {
             let mut liveness = Liveness::new(Instant::now().into_std(), round_trip, HEARTBEAT);
@@ -249,6 +254,16 @@ impl Route {
         protocol::open(&*self.network, &self.to, self.opening.clone()).await
     }
 
+    /// Dials, and times a ping. The dial may have waited out an outage, so its own time says nothing
+    /// of the distance.
+    async fn greet(&self) -> io::Result<(Connection, Duration)> {
+        let mut connection = self.dial().await?;
+        let sent = Instant::now();
+        connection.writer.send(&(PING_ID, Request::Ping)).await?;
+        timeout(GIVE_UP, connection.reader.message::<(u64, Response)>()).await??;
+        Ok((connection, sent.elapsed()))
+    }
+
     async fn dial_until_connected(self) -> Connection {
         let mut retry = RETRY;
         loop {
@@ -258,11 +273,4 @@ impl Route {
             }
         }
     }
-}
-
-async fn time_ping(connection: &mut Connection) -> io::Result<Duration> {
-    let sent = Instant::now();
-    connection.writer.send(&(PING_ID, Request::Ping)).await?;
-    timeout(GIVE_UP, connection.reader.message::<(u64, Response)>()).await??;
-    Ok(sent.elapsed())
 }

@@ -185,6 +185,12 @@ impl<C> Link<C> {
         (self.current, self.owed_since, self.unanswered) = (best, None, None);
         (self.is_seated, self.merger_silent_at) = (false, None);
         self.outputs.extend([Output::Seat(None), Output::Merge(None)]);
+        // A spare has not been heard since its handshake, which may have sat out a fault. Peers
+        // ping theirs all along.
+        let is_spare = |it: &&mut Path| Some(it.device) == best && now > it.opened + it.patience();
+        if let Some(spare) = self.grantors.paths_mut().find(is_spare).filter(|_| !self.is_peer) {
+            spare.liveness.ask_again();
+        }
         if let Some(best) = best {
             let follows = self.followed.iter().map(|cap| ToGrantor::Follow(*cap));
             self.outputs.extend(follows.map(|message| Output::Send(best, message)));
