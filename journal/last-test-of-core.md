@@ -5,7 +5,7 @@ Five leave a grant live: [one](bugs/unheld-path-hides-a-later-link.md), [two](bu
 
 | Trial | Size | Result |
 |---|---|---|
-| 11 recorded fault runs, two of them with teams, links and deliveries | 465 faults, 2.1 million reads, 1,971 receipts | No count or receipt was passed, no revocation undone and no byte wrong. The worst leak was 48. Six passed every check. Five missed the 200 ms at loads of 63 to 135, and three of those had waits of 3 to 4 s |
+| 11 recorded fault runs, two of them with teams, links and deliveries | 395 faults, 2.1 million reads, 1,971 receipts | No count or receipt was passed, no revocation undone and no byte wrong. The worst leak was 48. Six passed every check. Five missed the 200 ms at loads of 63 to 135, and three of those had waits of 3 to 4 s |
 | A second checker of counts, receipts, leaks and revocations | 12 records, 3.4 million reads | All held. It had no planted faults |
 | Commands for teams, links, renewals and endings against a model, with kills and pauses | 111 faults, 375 endings, 8,134 reads | All agreed |
 | Spellings of frames in `access`, `delegate` and links, against listings | 220 grants, 468 questions | All agreed |
