@@ -49,9 +49,10 @@ impl Node {
 fn a_job_that_was_asked_to_stop_keeps_its_output_privately_and_a_warned_one_delivers() {
     let node = Node::new();
     for (signal, code) in [("TERM", 143), ("HUP", 129), ("INT", 130), ("QUIT", 131), ("USR1", 0)] {
+        // bash 5.2 loses a trap whose signal comes while it parses a `$(...)`.
         let script = format!(
             "trap 'exit 0' {signal}; touch {signal}; kill -{signal} $PPID
-            for _ in $(seq 1200); do sleep 0.1; done; exit 9"
+            for _ in {{1..1200}}; do sleep 0.1; done; exit 9"
         );
         let ran = node.run("trap : EXIT; env --default-signal", &script);
         assert_eq!((ran.code, node.delivered(signal).is_some()), (code, code == 0), "{ran:?}");
