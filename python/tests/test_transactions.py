@@ -11,7 +11,7 @@ import warnings
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import Any
@@ -234,6 +234,71 @@ def tasks(fs: Any, write: Write) -> None:
         asyncio.run(other())
 
 
+def an_end_in_a_task(fs: Any, write: Write) -> None:
+    async def finish() -> None:
+        type(fs)().end_transaction()
+
+    fs.start_transaction()
+    write("frame")
+    asyncio.run(finish())
+
+
+def an_object_of_its_own(fs: Any, write: Write) -> None:
+    with failing(type(fs)(skip_instance_cache=True)):
+        write.by_url("url")
+
+
+def an_object_with_a_keyword(fs: Any, write: Write) -> None:
+    with failing(type(fs)(replace=True)):
+        write("plain")
+    with failing(fs):
+        replace(write, fs=type(fs)(replace=True))("keyword")
+
+
+def attempt(fs: Any, write: Write, name: str) -> None:
+    fs.start_transaction()
+    write(name)
+    if name != "failed":
+        fs.end_transaction()
+
+
+def a_retry_in_a_task(fs: Any, write: Write) -> None:
+    async def job(name: str) -> None:
+        attempt(fs, write, name)
+
+    asyncio.run(job("failed"))
+    asyncio.run(job("frame"))
+
+
+def retries_in_a_pool(fs: Any, write: Write) -> None:
+    with ThreadPool(1) as pool:
+        pool.apply(attempt, [fs, write, "failed"])
+        with fs.transaction:
+            write("frame")
+        write("log")
+        assert write.arrived() == {"frame", "log"}
+        pool.apply(attempt, [fs, write, "next"])
+
+
+def overlapping_starts(fs: Any, write: Write) -> None:
+    fs.start_transaction()
+    write("first")
+    with ThreadPool(1) as pool:
+        pool.apply(fs.start_transaction)
+        pool.apply(write, ["second"])
+        try:
+            fs.transaction.complete(commit=False)
+        finally:
+            pool.apply(fs.end_transaction)
+
+
+def an_overtaken_start(fs: Any, write: Write) -> None:
+    own = fs.start_transaction()
+    write("first")
+    in_thread(attempt, fs, write, "second")
+    own.complete()
+
+
 def overlapping_threads(fs: Any, write: Write) -> None:
     with fs.transaction:
         write("first")
@@ -291,9 +356,16 @@ STORIES = [
     (across_a_pools_tasks, "", None, "failed", ""),
     (datasets, "whole", "failed whole", "failed+", ""),
     (a_fork, "fork", "", "", ""),
-    (urls, "thread", "keyword thread", "plain keyword thread", ""),
-    (urls_in_a_task, "thread", "keyword thread", "plain keyword thread", ""),
-    (tasks, "url", "", "shared+ url", ""),
+    (urls, "keyword thread", None, "plain keyword thread", ""),
+    (urls_in_a_task, "keyword thread", None, "plain keyword thread", ""),
+    (tasks, "", None, "shared+ url+", ""),
+    (an_end_in_a_task, "frame", None, "", ""),
+    (an_object_of_its_own, "url", None, "url", ""),
+    (an_object_with_a_keyword, "plain keyword", None, "plain keyword", ""),
+    (a_retry_in_a_task, "frame", None, "failed+", ""),
+    (retries_in_a_pool, "frame log next", None, "failed+", ""),
+    (overlapping_starts, "second", "", "first+", "replaced this transaction"),
+    (an_overtaken_start, "first second", None, "", ""),
     (overlapping_threads, "", "first frame", "first", "another thread or task"),
     (overlapping_tasks, "first", "second", "", ""),
     (a_strangers_rollback, "frame", "", "", ""),
@@ -339,19 +411,37 @@ def test_a_transaction_beside_that_of_a_local_disk(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers-url-escapes-a-transaction")
 @pytest.mark.filterwarnings("ignore:a transaction was cancelled")
-@pytest.mark.parametrize("story", [urls, tasks])
 def test_a_transaction_holds_what_its_workers_write_by_url(
-    fs: CountdownFileSystem, writer: str, source: Path, story: Any
+    fs: CountdownFileSystem, writer: str, source: Path
 ) -> None:
-    story(fs, write := Write(fs, f"{writer}/out", source / "out"))
-    assert not write.arrived()
+    urls(fs, write := Write(fs, f"{writer}/out", source / "out"))
+    assert "thread" not in write.arrived()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="write-option-escapes-a-transaction")
+@pytest.mark.filterwarnings("ignore:a transaction was cancelled")
+def test_a_transaction_holds_a_write_by_url_with_a_keyword(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    urls(fs, write := Write(fs, f"{writer}/out", source / "out"))
+    assert "keyword" not in write.arrived()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transaction-cancels-anothers-write")
+@pytest.mark.filterwarnings("ignore:a transaction was cancelled")
+def test_a_failed_transaction_leaves_what_an_unrelated_thread_writes(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    with ThreadPool(1) as unrelated, failing(fs):
+        unrelated.apply(fs.pipe_file, [f"{writer}/out/other", b"x"])
+    assert (source / "out/other").exists()
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="cached-transaction-drops-anothers-file"
 )
 @pytest.mark.filterwarnings("ignore:a transaction was cancelled")
-@pytest.mark.parametrize("layer", ["simplecache::", "filecache::", "blockcache::"])
+@pytest.mark.parametrize("layer", ["", "simplecache::", "filecache::", "blockcache::"])
 def test_a_failed_transaction_leaves_what_an_unrelated_task_writes_by_url(
     writer: str, source: Path, layer: str
 ) -> None:
@@ -379,12 +469,24 @@ def test_a_refused_delivery_names_and_keeps_the_rest(fs: CountdownFileSystem, wr
             in_thread(fs.pipe_file, f"{writer}/{name}", b"x")
 
 
-def test_no_later_thread_or_task_gets_anothers_object(fs: CountdownFileSystem) -> None:
-    async def make() -> CountdownFileSystem:
-        return CountdownFileSystem()
+def test_tasks_with_objects_of_their_own_keep_their_transactions_apart(
+    writer: str, source: Path
+) -> None:
+    async def job(name: str) -> None:
+        own = CountdownFileSystem(skip_instance_cache=True)
+        with suppress(KeyError), own.transaction:
+            await asyncio.sleep(0)
+            own.pipe_file(f"{writer}/out/{name}", b"x")
+            await asyncio.sleep(0)
+            if name == "failed":
+                raise KeyError
 
-    made = [it for _ in range(5) for it in (in_thread(CountdownFileSystem), asyncio.run(make()))]
-    assert len({id(it) for it in [fs, *made]}) == 11 and CountdownFileSystem() is fs
+    async def both() -> None:
+        await asyncio.gather(job("failed"), job("frame"))
+
+    with pytest.warns(match="was cancelled"):
+        asyncio.run(both())
+    assert [it.name for it in source.glob("out/*")] == ["frame"]
 
 
 @pytest.mark.filterwarnings("ignore:a transaction was cancelled")

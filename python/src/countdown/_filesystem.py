@@ -24,7 +24,6 @@ from countdown._device import Device, StrPath
 from countdown._errors import raise_unless_absent
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
-from countdown._instances import CachedByCaller
 from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
 from countdown._transaction import Transaction
@@ -43,7 +42,7 @@ def _in_one_version(method: Method) -> Method:
     return cast(Method, fixed)
 
 
-class CountdownFileSystem(AbstractFileSystem, metaclass=CachedByCaller):
+class CountdownFileSystem(AbstractFileSystem):
     """Reads ``countdown://CAP/path``, or under a write capability delivers files there.
 
     Only real absence makes ``exists`` false or a listing shorter. Every other refusal is raised.
@@ -56,7 +55,6 @@ class CountdownFileSystem(AbstractFileSystem, metaclass=CachedByCaller):
     """
 
     protocol = "countdown"
-    _view_of: "CountdownFileSystem | None" = None
 
     def __init__(
         self, home: StrPath | None = None, binary: StrPath | None = None, **options: Any
@@ -64,6 +62,7 @@ class CountdownFileSystem(AbstractFileSystem, metaclass=CachedByCaller):
         super().__init__(**options)
         self._requests = Requests(Device.find(home, binary))
         self._write_defaults = _writing.keywords_in(options)
+        self._overtaken: set[str] = set()
 
     def close(self) -> None:
         """Stops this device's gateways and so drops their caches. They restart on demand."""
@@ -330,7 +329,7 @@ class CountdownFileSystem(AbstractFileSystem, metaclass=CachedByCaller):
     @property
     def transaction(self) -> Transaction:
         """Holds back the files that any thread opens through this object, until it ends."""
-        return Transaction(self._view_of or self)
+        return Transaction(self, self._overtaken)
 
     def start_transaction(self) -> Transaction:
         transaction = self.transaction

@@ -15,6 +15,7 @@ from countdown._written_file import WritingFile
 # The transactions that take files, outermost first.
 _OPEN: list["Transaction"] = []
 _LOCK = threading.RLock()
+_ADVICE = "give each a filesystem object of its own, with skip_instance_cache=True"
 
 
 class Transaction:
@@ -24,8 +25,10 @@ class Transaction:
     One that was never started stands for its filesystem's innermost transaction.
     """
 
-    def __init__(self, filesystem: object) -> None:
+    def __init__(self, filesystem: object, overtaken: set[str]) -> None:
         self._filesystem = filesystem
+        # The threads and tasks whose last start on this filesystem was replaced by another's.
+        self._overtaken = overtaken
         self._files: list[WritingFile] = []
         # The paths that were written meanwhile, and that no transaction holds back.
         self._missed: list[str] = []
@@ -37,8 +40,9 @@ class Transaction:
 
     def __enter__(self) -> "Transaction":
         with _LOCK:
+            self._take_over()
             # `with fs.start_transaction()` is one start, not two.
-            if self not in self._own_stack():
+            if self not in self._stack():
                 self._begin()
             self._blocks += 1
         return self
@@ -83,7 +87,7 @@ class Transaction:
     def start(self) -> None:
         """As in fsspec, this takes the place of an earlier start that has had no end."""
         with _LOCK:
-            self._own_stack()
+            self._take_over()
             self._abandon()
             # Whoever has the earlier one may still end it. Otherwise it is abandoned on return.
             earlier = self._stack()[-1:]
@@ -122,27 +126,34 @@ class Transaction:
         """The filesystem's open transactions, outermost first. They have one starter."""
         return [it for it in list(_OPEN) if it._filesystem is self._filesystem]
 
-    def _own_stack(self) -> list["Transaction"]:
-        stack = self._stack()
-        if stack and stack[-1]._starter != caller():
-            raise ValueError(
-                "another thread or task has a transaction open on this filesystem object; "
-                "give each an object of its own, with skip_instance_cache=True"
-            )
-        return stack
+    def _require_no_others_block(self) -> None:
+        if any(it._blocks and it._starter != caller() for it in self._stack()):
+            raise ValueError(f"another thread or task has a transaction open; {_ADVICE}")
+
+    def _take_over(self) -> None:
+        """Replaces another caller's start, as :meth:`start` does one's own: it may be abandoned."""
+        self._require_no_others_block()
+        for other in self._stack():
+            if other._starter and other._starter != caller():
+                self._overtaken.add(other._starter)
+                _OPEN.remove(other)
 
     def _meant(self) -> "Transaction | None":
         """The transaction that ``end_transaction`` or ``fs.transaction.complete`` ends."""
+        if caller() in self._overtaken:
+            self._overtaken.discard(caller())
+            raise ValueError(f"another thread or task replaced this transaction; {_ADVICE}")
         if not (stack := self._stack()):
             return None
         if stack[-1]._blocks:
-            self._own_stack()
+            self._require_no_others_block()
             if stack[-1]._had_start_inside:
                 raise ValueError("the transaction that was started in this block has ended already")
         return stack[-1]
 
     def _begin(self) -> None:
         self._files, self._starter, self._pid = [], caller(), os.getpid()
+        self._overtaken.discard(caller())
         _OPEN.append(self)
 
     def _end(self) -> tuple[list[WritingFile], list[str]]:
@@ -156,7 +167,9 @@ class Transaction:
         self._drop(*self._end(), "never ended")
 
     def _drop(self, files: list[WritingFile], missed: list[str], why: str) -> None:
-        dropped = [name for file in files if (name := file.cancel(self._starter))]
+        # An overtaken starter may still want its files.
+        starter = None if self._starter in self._overtaken else self._starter
+        dropped = [name for file in files if (name := file.cancel(starter))]
         lists = {"not delivered": dropped, "written outside it, and not undone": missed}
         if told := [f"{what}: {', '.join(names)}" for what, names in lists.items() if names]:
             warnings.warn("; ".join([f"a transaction {why}", *told]), stacklevel=1)
@@ -164,11 +177,6 @@ class Transaction:
     def _has_files(self) -> bool:
         """A forked worker's copy has none."""
         return self._pid == os.getpid() and bool(self._files)
-
-
-def callers_filesystems() -> list[object]:
-    """Those on which this thread or task has a transaction open, the latest first."""
-    return [it._filesystem for it in _OPEN[::-1] if it._starter == caller()]
 
 
 def _note_missed(files: list[WritingFile]) -> None:
