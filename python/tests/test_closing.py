@@ -1,5 +1,6 @@
 """Only a clean close delivers, and every clean close does, whatever lies over the file."""
 
+import ctypes
 import gc
 import gzip
 import io
@@ -263,6 +264,15 @@ def test_a_destructor_with_no_frame_delivers_nothing_on_other_occasions(
     assert references[0]() is None and not (source / "f").exists()
 
 
+@pytest.fixture(params=["glibc", "musl"])
+def libc(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """musl has no ``backtrace``."""
+    if request.param == "musl":
+        load, bare = ctypes.CDLL, SimpleNamespace(dladdr=ctypes.CDLL(None).dladdr)
+        monkeypatch.setattr(ctypes, "CDLL", lambda name: load(name) if name else bare)
+
+
+@pytest.mark.usefixtures("libc")
 @pytest.mark.parametrize("options", [{}, {"buffer_size": 99}, {"compression": "gzip"}])
 def test_a_stream_of_arrows_is_delivered_by_its_close_and_by_no_drop(
     fs: CountdownFileSystem, writer: str, source: Path, options: dict[str, Any]

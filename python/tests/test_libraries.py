@@ -338,6 +338,18 @@ except countdown.ExhaustedError:
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "raised\n"
 
 
+def test_the_isdir_of_generic_that_first_imports_the_package_raises_a_refusal(spent):
+    program = f"""
+import fsspec
+fsspec.register_implementation("countdown", "countdown.CountdownFileSystem", clobber=True)
+try:
+    print(fsspec.filesystem("generic").isdir("countdown://{spent}/f"))
+except RuntimeError as error:
+    print(type(error.__cause__).__name__)
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "ExhaustedError\n"
+
+
 def test_pillow_takes_no_refusal_for_the_last_page_of_a_tiff(share, fs):
     # The few lines of Pillow that matter, as it is no dependency.
     module = {"__name__": "PIL.TiffImagePlugin"}

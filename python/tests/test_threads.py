@@ -1,10 +1,47 @@
 """Several threads read one open file."""
 
+import _thread
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from operator import methodcaller
+from queue import SimpleQueue
 
+import fsspec
 import pytest
+from conftest import PATIENCE_SECONDS
 
 ROWS = 1_500_000
+LAYERS = ["", "simplecache::", "filecache::", "blockcache::"]
+
+
+def overtaken_read(file):
+    """Reads 2 bytes at 2 in a thread with no Python frame. Another seeks between its two calls."""
+    calls, results = SimpleQueue(), SimpleQueue()
+    work = map(results.put, map(methodcaller("__call__"), iter(calls.get, None)))
+    _thread.start_new_thread(list, (work,))
+    try:
+        calls.put(partial(file.seek, 2))
+        results.get(timeout=PATIENCE_SECONDS)
+        file.seek(8)
+        calls.put(partial(file.read, 2))
+        return results.get(timeout=PATIENCE_SECONDS)
+    finally:
+        calls.put(None)
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+def test_a_librarys_thread_reads_where_it_has_sought(share, fs, layer):
+    with fsspec.open(f"{layer}countdown://{share({'f': b'0123456789'})}/f") as file:
+        assert overtaken_read(file) == b"23"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="duckdb-mixes-reads-in-an-archive")
+def test_a_librarys_thread_reads_where_it_has_sought_in_an_archive(share, source, fs):
+    with zipfile.ZipFile(source / "a.zip", "w") as archive:
+        archive.writestr("f", b"0123456789")
+    with fsspec.open(f"zip://f::countdown://{share({})}/a.zip") as file:
+        assert overtaken_read(file) == b"23"
 
 
 def test_duckdb_sums_a_parquet_file(share, source, fs):

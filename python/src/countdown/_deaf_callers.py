@@ -14,6 +14,8 @@ from countdown._errors import ABSENCE
 _FUNCTIONS: dict[str | None, tuple[str, ...]] = {
     "zarr.storage": ("__getitem__", "getitems", "listdir"),
     "PIL.TiffImagePlugin": ("load",),
+    # `generic` runs this in the call that first imports this package.
+    "fsspec.asyn": ("_isdir",),
 }
 
 

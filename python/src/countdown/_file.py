@@ -18,43 +18,12 @@ BLOCK_BYTES = 1 << 20
 BUFFER_BYTES = 64 << 10
 
 
-class CountdownFile(io.BufferedReader):
-    """A file of ``size`` bytes at ``path``. A read is short only at its end.
+class GuardedReader(io.BufferedReader):
+    """A file of ``size`` bytes whose reads and seeks pass a :class:`Guard`."""
 
-    A read that raises leaves the position where it was, so it can be repeated after a top-up.
-    All its bytes are those of one ``hash``, whatever is published while it is open.
-    """
-
-    def __init__(
-        self,
-        requests: Requests,
-        path: str,
-        start: int = 0,
-        end: int | None = BLOCK_BYTES,
-        content: str | None = None,
-        is_wrapped: bool = False,
-        size: int | None = None,
-    ):
-        """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size.
-
-        With ``content``, it opens only the file that has this hash. With its ``size`` too, it asks
-        for nothing until it is read. For ``is_wrapped``, see :class:`Guard`.
-        """
-        raw = _Ranges(requests, path, start, end, content, size)
+    def __init__(self, raw: io.RawIOBase, size: int, is_wrapped: bool = False) -> None:
         super().__init__(raw, BUFFER_BYTES)
-        self._device = requests.device
-        self._guard = Guard(is_wrapped)
-        self.path = path
-        self.size = raw.size
-        self.hash = raw.hash
-
-    def __reduce_ex__(self, protocol: object) -> tuple[object, ...]:
-        """The copy reads the same bytes, from this position and as the same device.
-
-        Loading it is never refused, as a pool's worker would take that for a closed pipe.
-        """
-        requests = Requests(self._device)
-        return type(self), (requests, self.path, self.tell(), None, self.hash, False, self.size)
+        self.size, self._guard = size, Guard(is_wrapped)
 
     def read(self, size: int | None = -1, /) -> bytes:
         return self._guard.repeatable(self, self._read, size)
@@ -90,6 +59,43 @@ class CountdownFile(io.BufferedReader):
         while count := super().readinto1(view[filled:]):
             filled += count
         return filled
+
+
+class CountdownFile(GuardedReader):
+    """A file of ``size`` bytes at ``path``. A read is short only at its end.
+
+    A read that raises leaves the position where it was, so it can be repeated after a top-up.
+    All its bytes are those of one ``hash``, whatever is published while it is open.
+    """
+
+    def __init__(
+        self,
+        requests: Requests,
+        path: str,
+        start: int = 0,
+        end: int | None = BLOCK_BYTES,
+        content: str | None = None,
+        is_wrapped: bool = False,
+        size: int | None = None,
+    ):
+        """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size.
+
+        With ``content``, it opens only the file that has this hash. With its ``size`` too, it asks
+        for nothing until it is read. For ``is_wrapped``, see :class:`Guard`.
+        """
+        raw = _Ranges(requests, path, start, end, content, size)
+        super().__init__(raw, raw.size, is_wrapped)
+        self._device = requests.device
+        self.path = path
+        self.hash = raw.hash
+
+    def __reduce_ex__(self, protocol: object) -> tuple[object, ...]:
+        """The copy reads the same bytes, from this position and as the same device.
+
+        Loading it is never refused, as a pool's worker would take that for a closed pipe.
+        """
+        requests = Requests(self._device)
+        return type(self), (requests, self.path, self.tell(), None, self.hash, False, self.size)
 
 
 class _Ranges(io.RawIOBase):

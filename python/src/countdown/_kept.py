@@ -20,6 +20,7 @@ from fsspec.implementations.cached import SimpleCacheFileSystem
 from countdown import _deaf_callers
 from countdown._copying import named_when_complete
 from countdown._errors import ABSENCE
+from countdown._file import GuardedReader
 
 _SUM_BYTES = 16
 
@@ -81,8 +82,12 @@ class Filling:
                 file: Any = (self._find(path, local) or self._fetch(path, local)).open(mode)
             else:
                 file = self._open_shared_name(path, local, mode)
+        size = os.fstat(file.fileno()).st_size
+        if "b" in mode:
+            # A compiled library's threads may share it.
+            file = GuardedReader(file.detach(), size)
         # A filesystem above may infer the compression from the first.
-        file.original, file.size = path, os.fstat(file.fileno()).st_size
+        file.original, file.size = path, size
         return file
 
     def _open_shared_name(self, path: str, local: Path, mode: str) -> Any:
