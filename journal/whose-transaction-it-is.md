@@ -4,25 +4,24 @@
 
 A Python transaction must know which writes it holds. Its own worker and a stranger make the same calls, so nothing tells them apart.
 
-## Three schemes that failed
+## Four schemes that failed
 
 | A transaction belonged to | What broke |
 |---|---|
 | Its thread | A failure [dropped another coroutine's file](bugs/transaction-cancels-another-coroutine.md), and [pyarrow's threads escaped](bugs/failed-transaction-delivers-a-dataset.md) |
 | Its context, as a list of batches in a context variable | Threads still escaped. [Another task could not end it](bugs/transaction-ended-elsewhere-delivers-nothing.md), [a second end cancelled the outer one](bugs/second-end-cancels-the-outer-transaction.md), and [batches were lost](bugs/transaction-in-batches-loses-the-rest.md) |
 | The work that it started, by patches to `Thread.start` and `ThreadPoolExecutor.submit` | [Older threads](bugs/transaction-misses-an-older-worker.md) and [callbacks](bugs/pools-work-escapes-a-transaction.md) escaped, and [a second start stranded its workers](bugs/second-start-strands-its-workers.md). A library must not change those classes either |
+| Its object, with our own cache: an object for each task, and one transaction for all write keywords | [Another task's end did nothing](bugs/another-tasks-end-delivers-nothing.md), its own tasks' writes by URL escaped, and [a rollback deleted another object's file](bugs/own-object-cancels-anothers-write.md) |
 
 ## The rule
 
-A transaction belongs to its filesystem object, whatever the thread, as in fsspec and release 0.6. The program says what belongs together by the object that it hands on.
+A transaction belongs to its filesystem object, whatever the thread, as in fsspec and release 0.6. The program says what belongs together by the object that it hands on. fsspec's own cache decides who gets which object.
 
 | What that lost in silence | Now |
 |---|---|
 | A failure [dropped another thread's closed file](bugs/transaction-cancels-anothers-write.md) | A warning names every dropped file. The bytes stay unless the starter closed it |
-| Two transactions overlapped on one object | The second start raises, if it is another thread's or task's |
+| Two transactions overlapped on one object | A start raises inside another thread's or task's block. It replaces their bare start, which [may be abandoned](bugs/ended-task-blocks-all-transactions.md), and then their `end_transaction` raises |
 | A file was open at the end | It is not delivered. Its `close` raises, and keeps the bytes |
-| fsspec's cache goes by a thread's number, so tasks and later threads shared an object unawares | It goes by the thread or task itself, and holds objects weakly. A caller with a transaction open gets that transaction's object |
-| [A keyword made another object](bugs/write-option-escapes-a-transaction.md) | That object shares the plain one's transactions |
 
 Turning the cache off would be simpler. But then `df.to_parquet(URL)` would escape the block around it.
 
@@ -34,8 +33,25 @@ Only a block is sure to end. So only a block holds back an inner transaction's f
 
 `python/tests/test_transactions.py` plays each story on fsspec's local filesystem too, and states where the two differ.
 
+## Beside release 0.6
+
+Those 33 stories were played on 0.6's package too. In 23, the same files arrive, with no error. These are the other ten:
+
+| Story | Release 0.6 | Now |
+|---|---|---|
+| `blocks_in_a_block`, `a_block_after_a_start` | Loses the outer file | Delivers it |
+| `a_block_in_a_failed_block` | Delivers the inner file | Delivers nothing |
+| `a_fork`, in a block that fails | The fork's file never arrives | It arrives at once |
+| `overlapping_tasks`, `a_strangers_rollback`, `overlapping_starts` | Loses the other caller's file | Delivers it, and raises for the intruder or the replaced caller |
+| `open_at_a_failure` | Its `close` returns, and delivers nothing | Its `close` raises |
+| `open_at_the_end` | Delivers the unfinished file | Raises |
+| `overlapping_threads` | Delivers both files | Raises. In 0.6 the thread's end would let the block's later files escape |
+
+By reading, one more case differs. A caller abandons a start, and then runs a block. In 0.6 that block ended the start. Now the start stays open and holds later writes, since a function with a block may be called between a start and its end.
+
 ## What remains
 
 - A worker's file is delivered if it is [opened after the failure](bugs/failed-transaction-delivers-late-tasks.md), or [by URL](bugs/workers-url-escapes-a-transaction.md).
-- fsspec caches its own layers, such as `simplecache::`, by a thread's number. Tasks that share one get the errors and warnings above. This is from reading.
+- So is a file that is written by URL [with a keyword](bugs/write-option-escapes-a-transaction.md).
+- The tasks of a thread share an object, so a failure [drops an unrelated task's file](bugs/cached-transaction-drops-anothers-file.md).
 - Nothing deletes the kept files, and pyarrow's threads count as other threads.

@@ -1,6 +1,6 @@
 # `end_transaction` in another task can deliver nothing
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md says that a transaction delivers its files when it ends. In relea
 
 ## Fix
 
-None yet. Such an end could raise while an equal object has a transaction open.
+That class was deleted, so the tasks of a thread share an object again. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/writes/another-tasks-end-delivers-nothing.py`. It showed in 3 of 3 runs, and its control passes.
+The row `an_end_in_a_task` in `python/tests/test_transactions.py`.

@@ -18,7 +18,9 @@ Python's frames are the same in `stream.close()` as in any other call that drops
 
 Arrow closes a dropped stream through one exported function, `CloseFromDestructor`. The file looks for that on the thread's stack of compiled code, with `backtrace` and `dladdr`. That replaces the guess from a return's bytecode, and took under 1 ms a close in 11 of 12 trials, and 14 ms in one.
 
-It was tried with pyarrow 25 and 27, on Python 3.10, 3.11, 3.13 and 3.14. musl has no `backtrace`, so there the bug stays, also for a return on 3.11 and 3.12. That was not tried. The tests now install pyarrow.
+It was tried with pyarrow 25 and 27, on Python 3.10, 3.11, 3.13 and 3.14. The tests now install pyarrow.
+
+musl has no `backtrace`, so there the file calls `_Unwind_Backtrace`, which Arrow links. The test plays that on glibc with `backtrace` hidden, a return included. pyarrow 27's wheel for musl exports both the unwinder and the destructor, but no Python with musl was run.
 
 ## Test
 

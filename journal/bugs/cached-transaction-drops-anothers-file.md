@@ -1,4 +1,4 @@
-# A failed transaction under a caching layer drops another task's file
+# A failed transaction drops what another task wrote by URL
 
 Area: python. State: open.
 
@@ -8,15 +8,17 @@ A second reader of the changed tests.
 
 ## How it showed
 
-One asyncio task has a transaction open on a `simplecache::`, `filecache::` or `blockcache::` URL. An unrelated task writes by such a URL, and its close returns. The transaction fails, and that file is never delivered. Its writer gets no error. A warning names a copy in the temporary folder. In release 0.6 too: the test fails there as well.
+One asyncio task has a transaction open on the filesystem that fsspec has cached, with or without a caching layer. An unrelated task writes by URL, and its close returns. The transaction fails, and that file is never delivered. Its writer gets no error. A warning names a copy in the temporary folder. In release 0.6 too: the test fails there as well.
 
 ## Cause
 
-Each task gets a Countdown filesystem of its own, but fsspec gives the tasks of a thread one caching layer, and so one filesystem below it.
+fsspec gives the tasks of a thread one filesystem object, and so one transaction.
 
 ## Fix
 
-The context variable of [an earlier fix](transaction-cancels-another-coroutine.md) passed this test, and [was taken back](../whose-transaction-it-is.md). No other was tried.
+Two were built, and [taken back](../whose-transaction-it-is.md). A context variable passed this test, but let workers escape. An object for each task passed it without a layer, but [another task could not end the transaction](another-tasks-end-delivers-nothing.md), and its own tasks escaped.
+
+Run the transaction on an object made with `skip_instance_cache=True`.
 
 ## Test
 

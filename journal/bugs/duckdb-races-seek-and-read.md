@@ -30,7 +30,7 @@ A thread of a compiled library reads from where it has just sought, and does not
 A position for every thread was rejected by argument. A program may seek in one thread and read in another, as `asyncio.to_thread` does.
 To raise when two threads' calls overlap misses a thread that is overtaken between its two calls.
 
-`simplecache::` and `filecache::` hand DuckDB a local file, which Countdown cannot guard.
+[Cached copies](duckdb-mixes-reads-of-a-cached-copy.md) got the same guard later. [An archive's members](duckdb-mixes-reads-in-an-archive.md) have none.
 
 ## Test
 

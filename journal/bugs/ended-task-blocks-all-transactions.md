@@ -1,6 +1,6 @@
 # A task that fails after `start_transaction` blocks later transactions
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/python.md says that a second start with no end between starts afresh. In re
 
 ## Fix
 
-None yet. A start could replace a transaction whose starter has ended.
+A start replaces another caller's start, as in fsspec, unless that is a `with` block. The replaced files' bytes are kept, and that caller's `end_transaction` raises.
+
+Asking whether the starter still runs would miss a pool's thread, which outlives its failed job.
 
 ## Test
 
-`scripts/known-bugs/writes/ended-task-blocks-all-transactions.py`. It showed in 3 of 3 runs, and its control passes.
+The rows `a_retry_in_a_task`, `retries_in_a_pool`, `overlapping_starts` and `an_overtaken_start` in `python/tests/test_transactions.py`.

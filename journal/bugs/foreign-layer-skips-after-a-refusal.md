@@ -16,7 +16,9 @@ The layer drops what it had gathered, as it would over any file whose read fails
 
 ## Fix
 
-None. Such a layer makes the same calls as a program that keeps what it has read, and rightly repeats the refused read. To end every file at its first refusal would take that promise away.
+None. Such a layer makes the same calls as a program that keeps what it has read, and rightly repeats the refused read.
+
+Ending every file at its first failed read was tried. It broke that promise: `test_after_a_top_up_the_same_file_carries_on` and `test_an_interrupted_read_keeps_its_position` failed.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A transaction on an object of its own cancels a write by URL
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md advises that option to keep transactions apart. It also says that
 
 ## Fix
 
-None yet. It could pass over such objects.
+That class was deleted. With it went the sharing between objects that differ only in a write's keywords, where one's rollback deleted the other's file. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/writes/own-object-cancels-anothers-write.py`. It showed in 3 of 3 runs, and its control passes.
+The rows `an_object_of_its_own` and `an_object_with_a_keyword` in `python/tests/test_transactions.py`.

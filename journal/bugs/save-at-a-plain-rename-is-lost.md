@@ -16,7 +16,17 @@ Such a disk has neither `RENAME_NOREPLACE` nor hard links.
 
 ## Fix
 
-Those are the only calls that give a finished file a name without replacing another. Creating the name first with `O_EXCL` does not help, as the save then goes into that file. Writing the delivery in place would show readers a part. So there is no fix but to refuse the disk.
+Those are the only calls that give a finished file a name without replacing another. Writing the delivery in place would show readers a part.
+
+A prototype on exFAT through FUSE created the name first with `O_EXCL`, held that file open across the rename, and then read it back:
+
+| The owner's save | Result |
+|---|---|
+| Written in place before the rename | Found in the held file |
+| Renamed into place before it | Lost |
+| Opened before it, and written after the reading | Lost |
+
+A crash would also leave an empty file under the name. So it was not built, and there is no fix but to refuse the disk.
 
 ## Test
 

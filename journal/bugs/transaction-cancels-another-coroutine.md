@@ -16,10 +16,10 @@ A transaction belonged to [its thread](transaction-cancels-anothers-write.md), w
 
 ## Fix
 
-Each task gets its own filesystem object. If tasks are handed one object, a failure names and keeps the other's files, and a second transaction is refused.
+A transaction belongs to its filesystem object, so a task with an object of its own is safe. If tasks share one, as they do by URL, a failure [still drops the other's files](cached-transaction-drops-anothers-file.md), but names them and keeps their bytes.
 
-The first fix used a context variable. See [the rule](../whose-transaction-it-is.md).
+The first fix used a context variable, and the second gave each task its own object. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-The rows `tasks` and `overlapping_tasks` in `python/tests/test_transactions.py`.
+`test_tasks_with_objects_of_their_own_keep_their_transactions_apart` in `python/tests/test_transactions.py`.

@@ -12,14 +12,14 @@ A thread's `pipe_file` returned while another thread had a transaction open on t
 
 ## Cause
 
-fsspec keeps a transaction in the filesystem object, which all threads share.
+fsspec keeps a transaction in the filesystem object, which all threads share. Its cache also gives a later thread the object of an ended one with the same number.
 
 ## Fix
 
-A failure names each file that it drops, and keeps the bytes of those that another thread closed. A later thread no longer gets an earlier one's object from fsspec's cache.
+A failure names each file that it drops, and keeps the bytes of those that another thread closed.
 
-The first fix gave a transaction to its thread, which let its own workers escape. See [the rule](../whose-transaction-it-is.md).
+The first fix gave a transaction to its thread, which let its own workers escape. No fix can serve both, as a worker and a stranger make the same calls. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-The rows `old_and_new_threads` and `overlapping_threads` in `python/tests/test_transactions.py`.
+`test_a_failed_transaction_leaves_what_an_unrelated_thread_writes` in `python/tests/test_transactions.py` is expected to fail. The row `old_and_new_threads` checks the warning and the copies.
