@@ -11,6 +11,7 @@ Its eight finds are in `bugs/`, and each needs something that release 0.6 stored
 | 16 random histories of 24 steps with two owners, prunes and restores | No pinned version was wrong. With and without the upgrade, 12 were the same, and 4 parted at a `get` that 0.6 refuses |
 | 8 upgrades with kills of the starting mirror, and then of a mirror, leader or publisher amid a `prune` | The mirror alone gave every byte of each pinned version |
 | 8 cases for 624c96d0 and 3 for 8b55542c. A killed restore, and a backup to a full disk | No confirmed file left the share |
+| 51 commands with `--json`, on 0.6 and on the new program | Every exit code, key and type of 0.6 is still there |
 
 It put no load on the group. It did not try the package, systemd, or real rot for 6fa0d797.
 
