@@ -1,6 +1,6 @@
 # `rclone copy` of a link exits 0 after 2,000 files of a folder
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ A portal's page has at most `ROWS_PER_PAGE` rows, and rclone does not follow the
 
 ## Fix
 
-None has been tried.
+rclone gets every name in one page of bare links. That page is sent as the checksums are, one page of the listing at a time, so it takes no more memory. A refusal of a later part breaks the connection.
 
 ## Test
 
-`scripts/known-bugs/clients/rclone-copies-one-page.py` is expected to fail.
+`rclone_lists_all_of_a_folder_that_has_several_pages` in `tests/cli/portal/rclone.rs`.

@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 use crate::frames::Players;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
+use crate::rclone::RcloneSizes;
 use crate::versions::Versions;
 use crate::viewings::Viewings;
 
@@ -21,4 +22,5 @@ pub(crate) struct Shared {
     pub(crate) parts: PartsRecord,
     pub(crate) versions: Versions,
     pub(crate) viewings: Viewings,
+    pub(crate) sizes: RcloneSizes,
 }

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, Capability, FileOrPage, Kind, Reached};
 use countdown_gateway::http::{
-    FileRequest, Head, PartsRecord, Viewings, Wanted, confine, decode_path, is_rclone,
+    FileRequest, Head, PartsRecord, RcloneSizes, Viewings, Wanted, confine, decode_path, is_rclone,
     refuse_folder_as_file, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
@@ -22,9 +22,10 @@ use crate::deliveries::Deliveries;
 use crate::downloads::Download;
 use crate::folder::{Folder, top};
 use crate::links::{Link, Links};
+use crate::lists::{self, List};
 use crate::room::Reservation;
 use crate::visit::Visit;
-use crate::{checksums, media, page, wget, words};
+use crate::{media, page, wget, words};
 
 /// What all requests use.
 pub struct Site {
@@ -33,6 +34,7 @@ pub struct Site {
     pub deliveries: Arc<Deliveries>,
     pub parts: PartsRecord,
     pub viewings: Viewings,
+    pub sizes: RcloneSizes,
     /// Tells this run of the portal from others, whose downloads it does not know.
     pub run: String,
 }
@@ -89,16 +91,21 @@ impl Site {
         let link = self.links.find(secret)?;
         let number = option(request, "download").and_then(|it| it.parse().ok());
         *download = number.map(|number| Arc::new(link.downloads.begin(number)));
+        self.sizes
+            .answer(request, self.answer(visit, request, (link, path), download.clone()))
+            .await
+    }
+
+    async fn answer(
+        &self,
+        visit: &Visit,
+        request: &Parts,
+        (link, path): (Arc<Link>, &str),
+        download: Option<Arc<Download>>,
+    ) -> Result<Response, Refusal> {
         let view = link.status.known().await?;
         visit.sit_down(&link, view.clone())?;
-        let asked = Asked {
-            site: self,
-            visit,
-            request,
-            link,
-            path: decode_path(path)?,
-            download: download.clone(),
-        };
+        let asked = Asked { site: self, visit, request, link, path: decode_path(path)?, download };
         if let Some(numbers) = asked.option("status") {
             return asked.status(numbers).await;
         }
@@ -163,8 +170,18 @@ impl Asked<'_> {
         let (wanted, parts, follows) = (Wanted::of(request), &site.parts, view.follows);
         let moves = follows && hash.is_none();
         let (target, viewings) = (site.url.below(request.uri.path()), &site.viewings);
-        let file =
-            FileRequest { path, hash, request, target, wanted, follows, moves, parts, viewings };
+        let file = FileRequest {
+            path,
+            hash,
+            request,
+            target,
+            wanted,
+            follows,
+            moves,
+            parts,
+            viewings,
+            sizes: &site.sizes,
+        };
         let first = first_block(&capability, &file).await?;
         let (real_path, entry) = match first {
             // The block has proven the entry.
@@ -219,7 +236,8 @@ impl Asked<'_> {
         let (view, is_linked) = (self.link.status.recent().await?, !reached.links.is_empty());
         let (folder, listed) = Folder::new(self.link.clone(), view, version, asked, reached);
         if self.option("b3sums").is_some() {
-            return checksums::reply(folder, listed, room, self.request.version).await;
+            return lists::reply((List::Checksums, folder), listed, room, self.request.version)
+                .await;
         }
         let target = self.site.url.below(self.request.uri.path());
         // A page does not know which of its symbolic links are folders. wget takes one for a file.
@@ -227,6 +245,10 @@ impl Asked<'_> {
             return Ok(
                 Redirect::temporary(&page::address(target, &folder.shown_as)).into_response()
             );
+        }
+        if is_rclone(&self.request.headers) {
+            let list = List::Anchors { here: page::address(target, &folder.shown_as) };
+            return lists::reply((list, folder), listed, room, self.request.version).await;
         }
         let first = self.option("from").and_then(|it| it.parse().ok()).unwrap_or(0);
         page::folder(&folder, listed, room, (target, first), &self.site.run).await
