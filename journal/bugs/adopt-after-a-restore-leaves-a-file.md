@@ -1,4 +1,4 @@
-# After a restore, `get --delete --adopt` leaves a withdrawn file
+# After a restore, `get --delete --adopt` leaves a withdrawn file that release 0.6 fetched
 
 Area: get. State: open.
 
@@ -16,8 +16,10 @@ A copy has lost its record, and the group is restored. `get --delete --adopt` ex
 
 ## Fix
 
-None has been built. Using all such listings was weighed: it would delete a file that came from another share. The cache must record each listing's share, which would not help those that exist.
+`get` now notes the share, its origin and the scope beside a capability's cached listings. `earlier_marks` uses that note where the group knows no such capability. This mends every copy that `get` has run on since the upgrade.
+
+Listings that release 0.6 cached have no note, and nothing else says which share they are of. To use them all would delete a file that came from another share.
 
 ## Test
 
-`scripts/known-bugs/operator/adopt-after-a-restore-leaves-a-file.py` is expected to fail.
+`a_copy_with_no_record_is_adopted_by_the_listings_of_its_own_share_from_before_a_restore` in `tests/cli/restore/identity.rs` has the mended part. `scripts/known-bugs/operator/adopt-after-a-restore-leaves-a-file.py` is expected to fail.

@@ -12,13 +12,19 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use countdown_content::upgrade_page;
 use countdown_host::files;
-use countdown_model::{CapId, Scope, SharePath};
+use countdown_model::{CapId, GroupId, Scope, ShareId, SharePath};
 use tokio::task::spawn_blocking;
 
 const HEADER: &[u8] = b"countdown listing 2\n";
 const HEADER_1: &[u8] = b"countdown listing 1\n";
 /// The pages of capabilities older than the latest this many are deleted.
 const MAX_CAPABILITIES: usize = 256;
+
+/// The file that says what the pages beside it are of.
+const LABEL: &str = "share";
+
+/// A share's number, the group that gave that number out, and what a capability covers of the share.
+pub(crate) type Label = (ShareId, GroupId, Scope);
 
 /// The folder that holds one capability's pages.
 pub(crate) struct DiskCache(PathBuf);
@@ -56,6 +62,19 @@ impl DiskCache {
         if let Ok(Err(error)) = write.await {
             tracing::warn!(folder = %self.0.display(), %error, "a listing was not cached");
         }
+    }
+
+    /// Notes what the pages are of, since a restored group cannot say. It waits for the disk.
+    pub fn set_label(&self, label: &Label) {
+        if self.label().as_ref() != Some(label)
+            && let Ok(bytes) = postcard::to_stdvec(label)
+        {
+            fs::write(self.0.join(LABEL), bytes).ok();
+        }
+    }
+
+    pub fn label(&self) -> Option<Label> {
+        postcard::from_bytes(&fs::read(self.0.join(LABEL)).ok()?).ok()
     }
 
     pub async fn clear(&self) {

@@ -1,4 +1,5 @@
-"""After a restore, `get --delete --adopt` leaves a withdrawn file in a copy whose record is lost.
+"""After a restore, `get --delete --adopt` leaves a withdrawn file in a copy whose record is lost,
+if release 0.6 fetched it.
 
 `--control` leaves out the restore.
 """
@@ -15,6 +16,9 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.shared("nas", "show")
     site.ok("reader", "get", grant(), site.root / "copy", "--delete")
     system("rm", "-r", site.home("reader") / "cache/copies")
+    # That release does not note which share its cached listings are of.
+    for label in site.home("reader").glob("cache/listings/*/share"):
+        label.unlink()
     if not control:
         site.ok("admin", "grantor", "backup", site.root / "backup")
         site.lose_and_restore()

@@ -52,3 +52,28 @@ fn a_chmod_between_a_failed_get_and_its_repeat_stays() {
     cluster.agent(1).ok(&get);
     assert_eq!(shell(&cluster, "stat -c %a out/hook"), "755\n");
 }
+
+#[test]
+fn roots_update_keeps_a_files_owner_unless_it_could_then_not_see_its_writers() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("root");
+    }
+    let (cluster, get) = shared("echo 1 > cut");
+    cluster.agent(1).ok(&get);
+    shell(&cluster, "chown 61002:61003 out/cut; chmod 640 out/cut");
+    let update = |(limit, option)| {
+        publish(&cluster, "echo more >> cut");
+        let get = format!("{limit} {BINARY} --home homes/agent-1 {get} {option} >&2");
+        shell(&cluster, &format!("{get}; cmp out/cut reel/cut; stat -c %u:%g:%a out/cut; ls out"))
+    };
+    let (theirs, roots) = ("61002:61003:640\ncut\nkeep\n", "0:61003:640\ncut\ncut.kept-1\nkeep\n");
+    let blind = "setpriv --bounding-set -lease";
+    let steps = [
+        ("", "--delete"),
+        ("", "--delete"),
+        (blind, "--replace"),
+        (blind, "--delete"),
+        (blind, "--delete"),
+    ];
+    assert_eq!(steps.map(update), [theirs, theirs, theirs, roots, roots]);
+}

@@ -37,6 +37,36 @@ fn a_copy_keeps_a_lost_shares_files_and_still_knows_those_of_a_restored_share() 
 }
 
 #[test]
+fn a_copy_with_no_record_is_adopted_by_the_listings_of_its_own_share_from_before_a_restore() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 166);
+    let admin = sandbox.device("admin");
+    let share = |name: &str, file: &str| {
+        write(sandbox.path(file).join(file), file);
+        admin.ok(&format!("share {file} --name {name} --delete-unseen --allow-shrink"));
+    };
+    let get = |name: &str, options: &str| {
+        let cap = admin.ok(&format!("grant {name} --to admin --reads 99"));
+        admin.ok(&format!("get {cap} job --delete{options}"));
+    };
+    share("kept", "first");
+    group.back_up();
+    share("lost", "plate");
+    let serving = admin.start("serve");
+    ["kept", "lost"].into_iter().for_each(|it| get(it, ""));
+    drop(serving);
+    std::fs::remove_dir_all(admin.home.join("cache/copies")).unwrap();
+
+    group.restore("", &[]);
+    let _serving = admin.start("serve");
+    share("kept", "second");
+    share("new", "texture");
+    ["kept", "new"].into_iter().for_each(|it| get(it, " --adopt"));
+    let is_there = |file| sandbox.path("job").join(file).exists();
+    assert_eq!(["first", "plate", "second", "texture"].map(is_there), [false, true, true, true]);
+}
+
+#[test]
 fn a_mirror_does_not_serve_a_lost_share_to_a_device_that_gets_its_creators_name() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 181);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use countdown_content::{Kind, Listing, Proven, read_own_page};
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 
 use super::marks::Mark;
 use crate::Capability;
@@ -20,20 +20,25 @@ impl Capability {
         &self,
         folder: &Path,
         asked: &Scope,
+        (share, origin): (ShareId, Origin),
     ) -> Result<Vec<(SharePath, Mark)>, Refusal> {
         let is_used = folder.read_dir().is_ok_and(|mut names| names.next().is_some());
         let Some(cache_dir) = self.cache_dir().filter(|_| is_used) else { return Ok(Vec::new()) };
-        let (share, mut marks) = (self.terms().await?.share, Vec::new());
+        let mut marks = Vec::new();
         for id in DiskCache::capabilities(cache_dir) {
-            match self.status_of(id).await {
-                Ok(view) if view.terms.share == share => {
-                    let cache = DiskCache::new(cache_dir, id);
-                    marks.extend(listed(&cache, &view.terms.scope, asked, folder).await);
-                }
+            let cache = DiskCache::new(cache_dir, id);
+            let held = match self.status_of(id).await {
+                Ok(view) => (view.terms.share == share).then_some(view.terms.scope),
                 Err(refusal) if refusal.outcome() == countdown_model::Outcome::Unavailable => {
                     return Err(refusal);
                 }
-                _ => {}
+                // A restored group knows no earlier capability.
+                Err(_) => {
+                    cache.label().filter(|it| (it.0, it.1) == (share, origin.group)).map(|it| it.2)
+                }
+            };
+            if let Some(held) = held {
+                marks.extend(listed(&cache, &held, asked, folder).await);
             }
         }
         Ok(marks)

@@ -189,7 +189,8 @@ impl KeptCopy {
         if record.lock().has(top, Mark::SEARCHED) {
             return Ok(());
         }
-        let marks = version.earlier_marks(&self.destination, &self.known.scope).await?;
+        let share = self.share(version).await?;
+        let marks = version.earlier_marks(&self.destination, &self.known.scope, share).await?;
         blocking(move || {
             let mut record = record.lock();
             marks.iter().for_each(|(path, mark)| record.add(Place::of(path, false), *mark));
@@ -434,6 +435,16 @@ impl KeptCopy {
         to.adapt_to(inventory, version.version().is_some());
         let (record, scopes) = (self.record(version).await?, self.scopes(version).await?);
         let spared = self.spared.clone();
+        if let Some(cache_dir) = version.cache_dir() {
+            let (cache, (share, origin)) =
+                (DiskCache::new(cache_dir, version.id()), self.share(version).await?);
+            let label = (share, origin.group, scopes.held.clone());
+            blocking(move || {
+                cache.set_label(&label);
+                Ok(())
+            })
+            .await?;
+        }
         let base = match self.base.clone() {
             // The folder may have begun to publish since a watch began.
             None if self.destination.join(RECORD_FOLDER).is_dir() => {

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::destination::{Destination, Found, changed_meanwhile};
 use super::later::is_later_work;
 use super::marks::{Identity, Mark};
-use super::readers::{create_for, inherit_readers};
+use super::readers::{create_for, inherit_owner, inherit_readers};
 use super::working::{is_folder, is_named, look, remove, rename_if_free};
 
 impl Destination {
@@ -23,7 +23,11 @@ impl Destination {
         working: &str,
         path: &SharePath,
     ) -> io::Result<File> {
-        create_for(folder, working, self.guard.as_ref().map(|_| self.spelled(path)))
+        let file = create_for(folder, working, self.guard.as_ref().map(|_| self.spelled(path)))?;
+        if self.guard.is_some() {
+            Identity::tag(&file)?;
+        }
+        Ok(file)
     }
 
     /// Marks `file` as written for `path`. The mark must be saved before the file gets that name.
@@ -69,7 +73,9 @@ impl Destination {
             if self.examine(folder, path, entry, Found::Nothing)? == Found::Identical {
                 return Ok(false);
             }
+            let overwrites = self.guard.as_ref().is_some_and(|it| it.rules().overwrites);
             inherit_readers(file, folder, self.spelled(path))
+                .and_then(|()| inherit_owner(file, folder, self.spelled(path), overwrites))
                 .map_err(|it| self.refusal(path, it))?;
             self.replace(folder, path, make)?;
         }

@@ -1,10 +1,12 @@
 //! A file's new version has the group, ACL and mode of the old one, from before its first byte.
+//! It gets the old one's owner only with its name, so that the owner cannot write to a working file.
 
 use std::fs::{File, Permissions};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
+use countdown_host::writers::is_open_for_writing;
 use rustix::fs::{FileType, OFlags, Stat, XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 
@@ -32,6 +34,28 @@ pub(super) fn create_for(folder: &OwnedFd, working: &str, name: Option<&str>) ->
 /// Gives `new` the readers of the file that `folder` has as `name`, if it has one.
 pub(super) fn inherit_readers(new: &File, folder: &OwnedFd, name: &str) -> io::Result<()> {
     old_file(folder, name)?.map_or(Ok(()), |old| inherit(new, folder, name, &old))
+}
+
+/// Gives the finished file `new` to the owner of `name`, as only root can.
+///
+/// Root without `CAP_LEASE` cannot see another user's writers, so every later update would keep a
+/// copy of the file. It gives the file away only if it `overwrites` whatever it finds.
+pub(super) fn inherit_owner(
+    new: &File,
+    folder: &OwnedFd,
+    name: &str,
+    overwrites: bool,
+) -> io::Result<()> {
+    let made_by = new.metadata()?.uid();
+    let Some(old) = old_file(folder, name)?.filter(|it| it.st_uid != made_by) else {
+        return Ok(());
+    };
+    let sees_writers =
+        || open_in(folder, name, OFlags::RDONLY).is_ok_and(|it| is_open_for_writing(&it).is_some());
+    if overwrites || sees_writers() {
+        fchown(new, Some(old.st_uid), None).ok();
+    }
+    Ok(())
 }
 
 fn old_file(folder: &OwnedFd, name: &str) -> io::Result<Option<Stat>> {
