@@ -16,7 +16,7 @@ A copy has lost its record, and the group is restored. `get --delete --adopt` ex
 
 ## Fix
 
-`get` now notes the share, its origin and the scope beside a capability's cached listings. `earlier_marks` uses that note where the group knows no such capability. This mends every copy that `get` has run on since the upgrade.
+`get` now notes each capability's share, origin and scope under `cache/labels`. `earlier_marks` uses that note where the group knows no such capability. This mends every copy that `get` has run on since the upgrade.
 
 Listings that release 0.6 cached have no note, and nothing else says which share they are of. To use them all would delete a file that came from another share.
 

@@ -1,6 +1,6 @@
 # A shot that is cut stops the update of the other shots
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/get.md: `--delete` updates the copy, and a file or folder that cannot be ha
 
 ## Fix
 
-None yet. If the record has the path, update the rest before failing, as a watch does.
+If a named path is absent from the version and present in the destination, an update lists the other paths and goes on. It then names the path and exits with 3, as a watch's round does. A path that the destination lacks too is taken for a typo, and nothing changes. So it is for a range of which no frame is left.
+
+The copy of the cut path stays, as it did, since the shot may only have been renamed.
 
 ## Test
 
-`scripts/known-bugs/clients/cut-shot-stops-an-update.py`, which is expected to fail.
+`a_named_path_that_is_cut_stops_no_other_update_but_a_mistyped_one_does` in `tests/cli/copies/updates.rs`.

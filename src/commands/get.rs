@@ -166,12 +166,12 @@ impl Get {
             self.copy(asked.scope.clone()).recognise(&capability).await?;
         }
         let scope = Contents::Listed(capability.clone()).resolve(asked).await?;
-        // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
-        let held = capability.terms().await?.scope;
         let listing = context.out.waiting("listing");
         let copy = self.copy(scope.clone());
+        // A watch waits for a granted path to come back, but one that was typed may be a mistake.
+        let needs_paths = !self.watch || asked.scope.is_some();
         let (inventory, base, _) = tokio::try_join!(
-            capability.walk_available(scope.as_ref().filter(|scope| **scope != held)),
+            self.list_unless_cut(&capability, scope.as_ref(), needs_paths),
             capability.base_record(&self.dest),
             copy.share(&capability)
         )?;
@@ -186,11 +186,46 @@ impl Get {
                     .map_err(io::Error::other)
             });
         }
-        // A watch waits for a granted path to come back, but one that was typed may be a mistake.
-        if !self.watch || asked.scope.is_some() {
-            copy.require_paths(&capability, &inventory).await?;
-        }
         Ok((capability, copy, inventory))
+    }
+
+    /// Like [`Self::list`], but an update passes over a path that the destination has and the
+    /// version lacks. That is no mistake in the command. The update names it once the rest is done.
+    async fn list_unless_cut(
+        &self,
+        version: &Capability,
+        scope: Option<&Scope>,
+        needs_paths: bool,
+    ) -> Result<Inventory, Refusal> {
+        let listed = self.list(version, scope, needs_paths).await;
+        let is_absent = listed.as_ref().is_err_and(|it| it.outcome() == Outcome::NotFound);
+        let updates = (self.delete || self.watch) && !self.dry_run;
+        let Some(scope) = scope.filter(|_| is_absent && updates) else { return listed };
+        let mut rest = Vec::new();
+        for path in scope.paths() {
+            let is_cut = self.dest.join(path.as_str()).symlink_metadata().is_ok()
+                && matches!(version.stat(path).await, Err(Refusal::NoSuchPath(_)));
+            rest.extend((!is_cut).then(|| path.clone()));
+        }
+        if rest.len() == scope.paths().len() || (rest.is_empty() && scope.frames().is_empty()) {
+            return listed;
+        }
+        self.list(version, Some(&Scope::new(rest, scope.frames().into())?), needs_paths).await
+    }
+
+    async fn list(
+        &self,
+        version: &Capability,
+        scope: Option<&Scope>,
+        needs_paths: bool,
+    ) -> Result<Inventory, Refusal> {
+        // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
+        let held = version.terms().await?.scope;
+        let inventory = version.walk_available(scope.filter(|scope| **scope != held)).await?;
+        if needs_paths {
+            self.copy(scope.cloned()).require_paths(version, &inventory).await?;
+        }
+        Ok(inventory)
     }
 
     fn copy(&self, scope: Option<Scope>) -> KeptCopy {

@@ -20,18 +20,21 @@ const HEADER_1: &[u8] = b"countdown listing 1\n";
 /// The pages of capabilities older than the latest this many are deleted.
 const MAX_CAPABILITIES: usize = 256;
 
-/// The file that says what the pages beside it are of.
-const LABEL: &str = "share";
-
 /// A share's number, the group that gave that number out, and what a capability covers of the share.
 pub(crate) type Label = (ShareId, GroupId, Scope);
 
-/// The folder that holds one capability's pages.
-pub(crate) struct DiskCache(PathBuf);
+/// One capability's pages.
+pub(crate) struct DiskCache {
+    folder: PathBuf,
+    /// The file that says what they are of.
+    label: PathBuf,
+}
 
 impl DiskCache {
     pub fn new(cache_dir: &Path, cap: CapId) -> Self {
-        Self(cache_dir.join("listings").join(cap.to_string()))
+        let [folder, label] =
+            ["listings", "labels"].map(|it| cache_dir.join(it).join(cap.to_string()));
+        Self { folder, label }
     }
 
     /// The capabilities that have pages here.
@@ -51,7 +54,7 @@ impl DiskCache {
 
     /// A failure costs only a unit next time, so it is logged and no more.
     pub async fn store(&self, path: &SharePath, cursor: u64, body: Bytes) {
-        let (folder, file) = (self.0.clone(), self.file(path, cursor));
+        let (folder, file) = (self.folder.clone(), self.file(path, cursor));
         let write = spawn_blocking(move || {
             if !folder.exists() {
                 files::private_folder(&folder)?;
@@ -60,7 +63,7 @@ impl DiskCache {
             fs::write(file, [HEADER, &body].concat())
         });
         if let Ok(Err(error)) = write.await {
-            tracing::warn!(folder = %self.0.display(), %error, "a listing was not cached");
+            tracing::warn!(folder = %self.folder.display(), %error, "a listing was not cached");
         }
     }
 
@@ -68,23 +71,27 @@ impl DiskCache {
     pub fn set_label(&self, label: &Label) {
         if self.label().as_ref() != Some(label)
             && let Ok(bytes) = postcard::to_stdvec(label)
+            && let Some(labels) = self.label.parent()
         {
-            fs::write(self.0.join(LABEL), bytes).ok();
+            let written =
+                files::private_folder(labels).and_then(|()| fs::write(&self.label, bytes));
+            written.and_then(|()| prune(labels)).ok();
         }
     }
 
     pub fn label(&self) -> Option<Label> {
-        postcard::from_bytes(&fs::read(self.0.join(LABEL)).ok()?).ok()
+        postcard::from_bytes(&fs::read(&self.label).ok()?).ok()
     }
 
     pub async fn clear(&self) {
-        tokio::fs::remove_dir_all(&self.0).await.ok();
+        tokio::fs::remove_dir_all(&self.folder).await.ok();
+        tokio::fs::remove_file(&self.label).await.ok();
     }
 
     /// Deletes the pages of `paths`, or with `keep` those of all other paths. It waits for the disk.
     pub fn thin<'a>(&self, paths: impl Iterator<Item = &'a SharePath>, keep: bool) {
         let stems: HashSet<String> = paths.map(stem).collect();
-        for page in fs::read_dir(&self.0).into_iter().flatten().flatten() {
+        for page in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
             let name = page.file_name();
             let its = name.to_str().and_then(|name| name.split_once('-'));
             if its.is_some_and(|(stem, _)| stems.contains(stem) != keep) {
@@ -94,7 +101,7 @@ impl DiskCache {
     }
 
     fn file(&self, path: &SharePath, cursor: u64) -> PathBuf {
-        self.0.join(format!("{}-{cursor}", stem(path)))
+        self.folder.join(format!("{}-{cursor}", stem(path)))
     }
 }
 

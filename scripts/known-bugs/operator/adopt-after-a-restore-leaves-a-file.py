@@ -17,8 +17,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.ok("reader", "get", grant(), site.root / "copy", "--delete")
     system("rm", "-r", site.home("reader") / "cache/copies")
     # That release does not note which share its cached listings are of.
-    for label in site.home("reader").glob("cache/listings/*/share"):
-        label.unlink()
+    system("rm", "-rf", site.home("reader") / "cache/labels")
     if not control:
         site.ok("admin", "grantor", "backup", site.root / "backup")
         site.lose_and_restore()

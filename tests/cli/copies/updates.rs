@@ -121,3 +121,19 @@ fn a_folder_that_no_peer_lists_stops_no_other_and_loses_nothing() {
     }
     shell(&cluster, "ls new/sh020/plate old/sh010/plate old/sh020/plate");
 }
+
+#[test]
+fn a_named_path_that_is_cut_stops_no_other_update_but_a_mistyped_one_does() {
+    for granted in ["", " --path a b"] {
+        let (cluster, _) =
+            shared("mkdir a b; for it in a/plate a/bid b/plate; do echo $it > $it; done");
+        let cap = crate::living::grant_following(&cluster, &format!("--reads 999{granted}"));
+        let get = format!("get {cap} out --delete --path a b");
+        cluster.agent(1).ok(&get);
+        publish(&cluster, "mv b c; rm a/bid; echo retake > a/plate");
+        cluster.agent(1).refused(3, &format!("{get} typo"));
+        assert_eq!(shell(&cluster, "cat out/*/*"), "a/bid\na/plate\nb/plate\n");
+        assert!(cluster.agent(1).refused(3, &get).contains("`b`"));
+        assert_eq!(shell(&cluster, "cat out/*/*"), "retake\nb/plate\n");
+    }
+}
