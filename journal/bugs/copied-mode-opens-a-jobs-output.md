@@ -1,6 +1,6 @@
 # A copy into a job's output opens it to every user
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/run.md: only your user can enter that folder. It is what is left of [a bug 
 
 ## Fix
 
-None yet. Put the output folder inside a private one, which would also cover a job that deletes it and makes it again.
+The output folder lies inside a private one, which the job is not told of. So a job that changes to another user can no longer be let in by `chmod` or `chown` of its output folder.
 
 ## Test
 
-`scripts/known-bugs/clients/copied-mode-opens-a-jobs-output.py`, which is expected to fail.
+`output_stays_private_whatever_mode_its_job_gives_the_folder` in `tests/cli/run_output.rs`.

@@ -1,8 +1,8 @@
 //! The folder in which a job of `run` leaves its output.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -23,6 +23,8 @@ const PRIVATE: u32 = 0o700;
 pub struct Outbox {
     client: Client,
     cap: CapId,
+    /// Holds `folder` and keeps it private, as a job may change that one's mode or replace it.
+    shelter: PathBuf,
     folder: PathBuf,
     out: Output,
     is_delivered: bool,
@@ -41,10 +43,20 @@ impl Outbox {
             CapState::Revoked => Err(Refusal::Revoked)?,
         }
         let private = Permissions::from_mode(PRIVATE);
-        let folder =
+        let shelter =
             tempfile::Builder::new().prefix("countdown-output-").permissions(private).tempdir();
-        let folder = folder.context("cannot make a temporary folder; set TMPDIR")?.keep();
-        Ok(Self { client, cap, folder, out: context.out, is_delivered: false })
+        let failed = "cannot make a temporary folder; set TMPDIR";
+        let shelter = shelter.context(failed)?;
+        let folder = shelter.path().join("output");
+        DirBuilder::new().mode(PRIVATE).create(&folder).context(failed)?;
+        Ok(Self {
+            client,
+            cap,
+            shelter: shelter.keep(),
+            folder,
+            out: context.out,
+            is_delivered: false,
+        })
     }
 
     pub fn folder(&self) -> &Path {
@@ -75,6 +87,7 @@ impl Drop for Outbox {
         if !self.is_delivered && fs::remove_dir(&self.folder).is_err() && self.folder.exists() {
             self.out.note(format_args!("the output is kept in `{}`", shown(&self.folder)));
         }
+        fs::remove_dir(&self.shelter).ok();
     }
 }
 

@@ -62,6 +62,17 @@ fn a_job_that_was_asked_to_stop_keeps_its_output_privately_and_a_warned_one_deli
 }
 
 #[test]
+fn output_stays_private_whatever_mode_its_job_gives_the_folder() {
+    let node = Node::new();
+    let script = "cd /; rmdir $COUNTDOWN_OUTPUT; mkdir -m 755 $COUNTDOWN_OUTPUT
+        touch $COUNTDOWN_OUTPUT/frame; exit 9";
+    assert_eq!(node.run("", script).code, 9);
+    let [left] = &node.left()[..] else { panic!("{:?}", node.left()) };
+    assert_eq!(left.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    assert!(left.join("output/frame").exists());
+}
+
+#[test]
 fn leftover_writers_are_awaited_through_a_chain_and_under_an_outer_proc() {
     let node = Node::new();
     let chain = "hop() { printf . >> chain; if (($1 > 1)); then hop $(($1 - 1)) & fi; }; hop 500";

@@ -303,8 +303,9 @@ fn run_delivers_its_output_only_after_a_clean_run_and_keeps_what_it_could_not() 
         let ran = Ran::of(run.arg(script).env("TMPDIR", cluster.path("tmp")), "");
         let left = fs::read_dir(cluster.path("tmp")).unwrap().next().map(|it| it.unwrap().path());
         if let Some(left) = &left {
-            assert!(ran.stderr.contains(left.to_str().unwrap()), "{ran:?}");
-            assert!(left.join(folder).join("plate").exists());
+            let kept = left.join("output");
+            assert!(ran.stderr.contains(kept.to_str().unwrap()), "{ran:?}");
+            assert!(kept.join(folder).join("plate").exists());
             fs::remove_dir_all(left).unwrap();
         }
         (ran.code, left.is_some())
