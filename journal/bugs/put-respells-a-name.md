@@ -18,7 +18,9 @@ docs/shares.md: names with accents keep their spelling (S2), as they do through 
 
 ## Fix
 
-None yet. Send the spelling with each new name, which changes the protocol.
+None within this protocol, by reading. `ToReceiver::File` and `Folder` have only the path, and `require_writable` refuses one that is not in NFC at the receiver too. A fix must add the spelling to both messages.
+
+`put` could refuse such names instead, but that would stop deliveries from macOS that work today.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Python's `get` joins two files behind a descriptor
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md: `get` makes a true copy (R44). fsspec's local filesystem replace
 
 ## Fix
 
-None yet. Keep that rule for the standard streams and for descriptors that append or only write, and replace the bytes behind any other.
+That rule now holds only for the standard streams, and for descriptors that append or only write. The bytes behind any other are replaced.
 
 ## Test
 
-`scripts/known-bugs/writes/python-get-joins-files-in-a-descriptor.py`, which is expected to fail.
+`test_a_descriptor_that_is_no_stream_has_only_the_last_file` in `python/tests/test_copies.py`.

@@ -1,6 +1,7 @@
 """Every way of reading, and every kind of holder, behind one interface each."""
 
 import errno
+import http.client
 import itertools
 import os
 import random
@@ -129,9 +130,19 @@ def output_of(cluster: Cluster, device: str, *words: object) -> bytes | str:
 
 
 def fetch(url: str, method: str = "GET") -> bytes | str:
+    try:
+        return fetch_once(urllib.request.Request(url, method=method))
+    except http.client.IncompleteRead as cut:
+        # A refusal that comes after the headers cuts the reply short. The rest must get its status.
+        rest = urllib.request.Request(url, headers={"Range": f"bytes={len(cut.partial)}-"})
+        assert isinstance(outcome := fetch_once(rest), str)
+        return outcome
+
+
+def fetch_once(request: urllib.request.Request) -> bytes | str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with opener.open(urllib.request.Request(url, method=method), None, PATIENCE_SECONDS) as it:
+        with opener.open(request, None, PATIENCE_SECONDS) as it:
             return bytes(it.read())
     except urllib.error.HTTPError as error:
         return error.headers["Countdown-Outcome"]

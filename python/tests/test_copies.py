@@ -244,6 +244,18 @@ def test_a_descriptor_gets_the_bytes_even_if_it_is_a_file(
     assert (tmp_path / "log").read_bytes() == b"before notes after"
 
 
+def test_a_descriptor_that_is_no_stream_has_only_the_last_file(
+    fs: CountdownFileSystem, share: Share, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    cap = share({"first": b"first", "last": b"last"})
+    with open(os.memfd_create("plate"), "rb") as memory, (tmp_path / "log").open("a+b") as log:
+        for name in "first", "last":
+            for descriptor in memory.fileno(), log.fileno(), 1:
+                fs.get_file(f"{cap}/{name}", f"/dev/fd/{descriptor}")
+        assert memory.read() == b"last"
+    assert (tmp_path / "log").read_text() == capfd.readouterr().out == "firstlast"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
 def test_a_file_that_root_replaces_keeps_its_owner(
     fs: CountdownFileSystem, share: Share, tmp_path: Path

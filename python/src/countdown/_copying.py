@@ -136,12 +136,19 @@ def _is_special(path: Path) -> bool:
 
 
 def _open_special(path: Path) -> IO[bytes]:
-    """A file behind a descriptor keeps its bytes. This process's descriptor moves on too."""
-    if not path.is_file() or (link := _descriptor(path)) is None:
+    """A file behind a stream keeps its bytes. This process's descriptor moves on too."""
+    if not path.is_file() or (link := _descriptor(path)) is None or not _is_stream(link):
         return path.open("wb")
     if link.parent.resolve().is_relative_to(Path("/proc/self").resolve()):
         return open(int(link.name), "wb", closefd=False)
     return path.open("ab")
+
+
+def _is_stream(link: Path) -> bool:
+    """Whether this descriptor is a standard stream, or only writes, or appends."""
+    info = (link.parent.resolve().with_name("fdinfo") / link.name).read_text()
+    flags = int(info.partition("flags:")[2].split()[0], 8)
+    return int(link.name) <= 2 or bool(flags & (os.O_WRONLY | os.O_APPEND))
 
 
 def _descriptor(path: Path) -> Path | None:
