@@ -26,4 +26,4 @@ These were rejected by argument.
 
 Two system calls at the end of each reply, and a few more if its end has to wait. It was not timed.
 
-A killed portal takes nothing back, so its last few hundred KiB of each reply count. A reply whose end was still in the kernel at the kill gets no row. The portal cannot tell viewers apart, so the parts of several can add up to one row.
+A killed portal takes back [only what it had logged as waiting](bugs/killed-portal-counts-unsent-bytes.md), so what its kernel held counts. A reply whose end was still in the kernel at the kill gets no row. The portal cannot tell viewers apart, so the parts of several can add up to one row.

@@ -18,6 +18,8 @@ Of several listings, the opened frames decide which one the job went by. These f
 
 None. A sound job that lists again and reads a part makes the same calls. Going by the process fails for `for f in $(ls)`. `mount --pin` and `run` prevent it.
 
+Taking the oldest listing where none fits was built, and the script passed. But the sound job `ls; cat f.1` after a retake then failed its check, in `unmount_fails_a_job_that_took_a_sequences_length_from_another_version`. So it was taken back.
+
 ## Test
 
 `scripts/known-bugs/assorted/check-misses-a-skipped-last-frame.py` is expected to fail.

@@ -16,7 +16,14 @@ That release recorded no modes.
 
 ## Fix
 
-None. The user's `chmod -x` and the owner's later `chmod +x` leave the same file, record and version. Keeping the copy's bit was tried, and [kept a bit that the owner had dropped](upgraded-copy-stays-executable.md). So the share wins once, as it always did in 0.6.
+None. The user's `chmod -x` and the owner's later `chmod +x` leave the same file, record and version.
+
+| Built and taken back | Result |
+|---|---|
+| Keep the copy's bit | It [kept a bit that the owner had dropped](upgraded-copy-stays-executable.md) |
+| Let such a record lose the bit, but never gain it | The script passed. A script that the owner had since made executable stayed at 644, at that update and the next |
+
+So the share wins once, as it always did in 0.6.
 
 ## Test
 

@@ -16,7 +16,9 @@ By the code, each run pays a unit to look its file up, and one to read it. Only 
 
 ## Fix
 
-None was built. Listing the folder at once would charge a single `get` for every page of a large one. Taking the entry from the file's first block, as a gateway does, would mend it.
+None. Looking a single path up in its folder's listing was built, and all 150 files arrived. But one small file of a folder of 30,000 then cost three units, and a count of two, which had paid for it, ran out. So it was taken back.
+
+Taking the entry from the file's first block, as a gateway does, would mend it. That was not built: `get` lists all its paths before it opens any file.
 
 ## Test
 

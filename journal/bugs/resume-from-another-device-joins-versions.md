@@ -16,7 +16,9 @@ A download stops halfway. The file changes, and the download is resumed with a b
 
 ## Fix
 
-None. The request is byte for byte that of a first seek, or of a sound resume. To refuse it would refuse every bare range that runs to the end of a file.
+None. The request is byte for byte that of a first seek, or of a sound resume.
+
+A following capability refuses such a range if the device has sent none of the file. The same rule was built for pinned ones, and the script passed. But a first `curl -r 1000-` of a file that had never changed then got 428, as did a range past a file's end. Three tests of ordinary reading failed, so it was taken back.
 
 ## Test
 

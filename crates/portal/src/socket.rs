@@ -28,6 +28,25 @@ struct Queue {
     given: Vec<Tally>,
     /// At least this many of their bytes are in the buffers of the server and of TLS.
     buffered: u64,
+    /// Whether the log has some of those as held.
+    is_held: bool,
+}
+
+impl Queue {
+    /// Logs what waits for a full socket, so that a portal which is killed now does not count it.
+    fn hold(&mut self) {
+        if let Some(last) = self.current.as_ref().or(self.given.last()) {
+            last.hold(self.buffered);
+            self.is_held = true;
+        }
+    }
+
+    /// Must come before each write.
+    fn release(&mut self) {
+        if std::mem::take(&mut self.is_held) {
+            self.current.iter().chain(&self.given).for_each(|tally| tally.hold(0));
+        }
+    }
 }
 
 impl Unsent {
@@ -81,7 +100,7 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        let Queue { current, mut given, buffered } = std::mem::take(&mut *self.unsent.0.lock());
+        let Queue { current, mut given, buffered, .. } = std::mem::take(&mut *self.unsent.0.lock());
         // Unless the viewer is gone, the kernel goes on sending what it holds.
         let is_gone = self.tcp.peer_addr().is_err();
         let discarded = if is_gone { unsent_bytes(&self.tcp).unwrap_or(0) } else { 0 };
@@ -112,7 +131,11 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(cx, slices))?;
+        self.unsent.0.lock().release();
+        let Poll::Ready(written) = Pin::new(&mut self.tcp).poll_write_vectored(cx, slices)? else {
+            self.unsent.0.lock().hold();
+            return Poll::Pending;
+        };
         let buffered = &mut self.unsent.0.lock().buffered;
         *buffered = buffered.saturating_sub(written as u64);
         Poll::Ready(Ok(written))

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""A portal is killed while a viewer stalls. After the restart, a viewer asks for the rest from a
-little past what the first one got. The audit says that the file was delivered.
+"""A portal is killed while a viewer stalls, and the viewer then hangs up. After the restart, a viewer
+asks for the rest from just past what the first one was sent. The audit says that the file was
+delivered.
 
 Control: the second range starts 2 MiB later.
 """
 
-import urllib.request
+import socket
 
 from harness import *
 
@@ -24,11 +25,16 @@ def test(s: Studio) -> tuple[bool, str]:
     s.show({"cut": os.urandom(32 << 20), "last": b"x"})
     portal = start()
     link = s.json("peer-1", "link", "show", "--portal", "agent-1", "--reads", 999)
-    with urllib.request.urlopen(link["url"] + "cut") as reply:
+    with socket.create_connection((s.ip, 18080), timeout=20) as viewer:
+        viewer.sendall(
+            f"GET /{link['url'].split('/')[-2]}/cut HTTP/1.1\r\nHost: x\r\n\r\n".encode()
+        )
+        viewer.recv(1, socket.MSG_PEEK)
         time.sleep(3)
         portal.kill()
         portal.wait()
-        got = sum(map(len, iter(lambda: reply.read(1 << 20), b"")))
+        # A peek makes no room for what the portal's kernel still holds.
+        got = len(viewer.recv(32 << 20, socket.MSG_PEEK).partition(b"\r\n\r\n")[2])
     start()
     rest = f"-fsr{got + (2 << 20 if CONTROL else 1)}-"
     s.system("curl", rest, "-o", os.devnull, link["url"] + "cut")

@@ -1,7 +1,11 @@
 //! A `delivered` row stands for one whole file that has left the portal's machine.
 
+use std::io::Read;
+
+use rustix::process::Signal;
+
 use super::{Link, Portal};
-use crate::common::{Cluster, MIB, Ran};
+use crate::common::{Cluster, MIB, Ran, eventually};
 
 /// Asks for a file with a small window, and reads only its start. It hangs up once the portal's kernel
 /// holds more for it.
@@ -69,4 +73,33 @@ fn downloads_in_parts_get_a_row_each_however_their_parts_are_ordered() {
     }
     assert_eq!(curl.output().unwrap().stdout.len(), PARTS);
     assert_eq!(delivered(&link), ["resumed", "resumed", "scattered", "last"]);
+}
+
+#[test]
+fn bytes_that_a_killed_portal_still_held_count_for_no_delivery() {
+    let cluster = Cluster::new();
+    cluster.share(&[("cut", 20 * MIB), ("last", 1)]);
+    let mut portal = Portal::start(&cluster);
+    let is_stalled = || {
+        let log = std::fs::read_to_string(cluster.path("homes/agent-1/portal/sent.jsonl")).unwrap();
+        let last = serde_json::from_str::<serde_json::Value>(log.lines().last()?).ok()?;
+        (last["Held"]["bytes"].as_u64()? > 0).then_some(())
+    };
+    let (link, mut viewer) = eventually("the portal is killed between two writes", || {
+        let link = portal.link("--reads 100");
+        let viewer = portal.stall(&link, "cut");
+        eventually("the socket is full", is_stalled);
+        portal.process.end(Signal::KILL);
+        let stalled = is_stalled();
+        portal.restart(Signal::KILL);
+        stalled.map(|()| (link, viewer))
+    });
+    let mut reply = Vec::new();
+    _ = viewer.read_to_end(&mut reply);
+    let got = reply.len() - reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap() - 4;
+    // What is taken back errs by the reply's headers.
+    link.get("cut", &["-r", &format!("{}-", got + 1000)]);
+    assert_eq!(delivered(&link), ["last"]);
+    link.get("cut", &["-r", &format!("{got}-{}", got + 999)]);
+    link.deliveries_up_to("cut");
 }

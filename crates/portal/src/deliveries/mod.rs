@@ -40,9 +40,7 @@ impl Deliveries {
         // A kill may have come between the last event and its post. The group ignores a repeat.
         let last = log::read(&path).fold(None, |_, event| sums.apply(event));
         let killed_at = path.metadata().and_then(|it| it.modified()).map_or(0, unix_ms);
-        let cut_off = sums.open_replies().into_iter().filter_map(|reply| {
-            sums.apply(Event::Ended { reply, is_complete: false, unix_ms: killed_at })
-        });
+        let cut_off = sums.ends_at_a_kill(killed_at).into_iter().filter_map(|it| sums.apply(it));
         last.into_iter().chain(cut_off).for_each(|sent| outbox.post(sent));
         let deliveries = Arc::new(Self { state: Mutex::new((sums, Log::new(path))), outbox });
         deliveries.rewrite_log();
@@ -84,6 +82,11 @@ impl Tally {
     /// The server is about to be given `chunk`.
     pub fn add(&self, chunk: Range<u64>) {
         self.deliveries.note(Event::Sending { reply: self.reply, chunk });
+    }
+
+    /// The last `bytes` that the server was given stay in this process until the next call.
+    pub fn hold(&self, bytes: u64) {
+        self.deliveries.note(Event::Held { reply: self.reply, bytes });
     }
 
     /// The last `bytes` that the server was given will never leave.

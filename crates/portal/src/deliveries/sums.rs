@@ -18,6 +18,8 @@ const MAX_EDGES: usize = 1 << 20;
 pub struct Sums {
     /// The replies that are under way, by their random ids.
     open: BTreeMap<u64, (File, Ranges)>,
+    /// How many bytes of some of those were last [held](Event::Held).
+    held: BTreeMap<u64, u64>,
     /// What ended replies have sent and no delivery has used, by [`File::key`].
     begun: LruCache<Hash, Layers>,
     edges: usize,
@@ -50,6 +52,11 @@ pub enum Event {
         reply: u64,
         bytes: u64,
     },
+    /// The reply's last bytes wait for the socket. None of them leaves before the next such event.
+    Held {
+        reply: u64,
+        bytes: u64,
+    },
     Ended {
         reply: u64,
         is_complete: bool,
@@ -68,7 +75,12 @@ pub struct Ranges(Vec<Range<u64>>);
 
 impl Sums {
     pub fn new() -> Self {
-        Self { open: BTreeMap::new(), begun: LruCache::unbounded(), edges: 0 }
+        Self {
+            open: BTreeMap::new(),
+            held: BTreeMap::new(),
+            begun: LruCache::unbounded(),
+            edges: 0,
+        }
     }
 
     /// Gives the delivery that `event` completes. No byte counts for two deliveries.
@@ -76,7 +88,11 @@ impl Sums {
         match event {
             Event::Began { reply, file, sent } => _ = self.open.insert(reply, (file, sent)),
             Event::Sending { reply, chunk } => self.open.get_mut(&reply)?.1.add(chunk),
-            Event::Unsent { reply, bytes } => self.open.get_mut(&reply)?.1.take_back(bytes),
+            Event::Unsent { reply, bytes } => {
+                self.held.remove(&reply);
+                self.open.get_mut(&reply)?.1.take_back(bytes);
+            }
+            Event::Held { reply, bytes } => _ = self.held.insert(reply, bytes),
             Event::Parts { key, sent } => self.change(key, |all| all.add(&sent.0)),
             Event::Ended { reply, is_complete, unix_ms } => {
                 return self.end(reply, is_complete, unix_ms);
@@ -85,8 +101,12 @@ impl Sums {
         None
     }
 
-    pub fn open_replies(&self) -> Vec<u64> {
-        self.open.keys().copied().collect()
+    /// The events that end every open reply after a kill at `unix_ms`.
+    pub fn ends_at_a_kill(&self, unix_ms: u64) -> Vec<Event> {
+        let unsent = self.held.iter().map(|(&reply, &bytes)| Event::Unsent { reply, bytes });
+        let ended =
+            self.open.keys().map(|&reply| Event::Ended { reply, is_complete: false, unix_ms });
+        unsent.chain(ended).collect()
     }
 
     /// The fewest events that give these sums.
@@ -96,9 +116,11 @@ impl Sums {
         parts
             .map(|(key, sent)| Event::Parts { key: *key, sent: Ranges(sent.ranges()) })
             .chain(open.map(|(reply, (file, sent))| Event::Began { reply, file, sent }))
+            .chain(self.held.iter().map(|(&reply, &bytes)| Event::Held { reply, bytes }))
     }
 
     fn end(&mut self, id: u64, is_complete: bool, unix_ms: u64) -> Option<SentFile> {
+        self.held.remove(&id);
         let (File { key, link, path, hash, bytes }, mut sent) = self.open.remove(&id)?;
         tracing::debug!("link {link} has sent bytes {:?} of `{path}`", sent.0);
         // Nobody knows to the byte how much a cut-off reply has delivered. A viewer that
