@@ -21,6 +21,8 @@ A real restore looks like a rehearsal if the home was moved, put back from a bac
 
 That made a new loss likely. A store of another group lists no files, so a `prune` forgot its later work without setting it aside. Such a store now keeps that list, and `mirror list` names its later work. `a_store_that_has_stayed_behind_in_a_real_restore_keeps_its_later_work_until_it_follows` failed without that.
 
+The first version also refused a store inside a home that was put back from a backup, and failed `the_steps_lose_and_expose_nothing_forwards_or_back`. Under a relative `--home`, a new store had always been taken for an outside one and got the file, which until then did no harm. A store inside the home now ignores that file.
+
 ## What it does not cover
 
 These are known only from the code:

@@ -131,8 +131,9 @@ impl OwnNames {
         !matches!(self.other_keeper(), Ok(None))
     }
 
+    /// A store in the home itself is copied with that home, so it never is.
     pub fn is_another_groups(&self) -> bool {
-        self.first_home().is_in_another_group_than(&self.home)
+        !self.lies_in_own_home() && self.first_home().is_in_another_group_than(&self.home)
     }
 
     /// The entries that are named as a version's folder, and are not known to be this device's.
@@ -349,7 +350,9 @@ impl OwnNames {
 
     fn lies_in_own_home(&self) -> bool {
         let own = |home: PathBuf| home.join(STORES).join(self.share.as_str());
-        self.home.path().canonicalize().is_ok_and(|home| own(home) == self.store)
+        // The store may have been made since `self` was.
+        let store = self.store.canonicalize().unwrap_or_else(|_| self.store.clone());
+        self.home.path().canonicalize().is_ok_and(|home| own(home) == store)
     }
 
     fn own_keeper(&self) -> io::Result<PathBuf> {
