@@ -1,6 +1,6 @@
 # A receiver outlasts an `unshare` by release 0.6
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/pruning.md says that `unshare` ends receivers. In release 0.6 too: yes.
 
 ## Fix
 
-None yet. `enter_format8` could end them.
+The publication that resumes an ended share ends any receiver that is left. An entry of format 7 ends none, as before. So a name that release 0.6 has already shared again keeps its receiver.
 
 ## Test
 
-`scripts/known-bugs/operator/receiver-outlasts-an-unshare-of-0-6.py` is expected to fail. It is skipped unless `OLD_PROGRAM` names release 0.6.
+`a_receiver_that_outlasted_an_unshare_by_release_0_6_ends_when_the_name_is_shared_again` in the ledger's `endings/upgraded.rs`. The tester's script passed with release 0.6 itself.

@@ -94,17 +94,23 @@ impl Ledger {
             )));
         }
         self.pruning.ended.insert(share);
-        if !self.replays_format7() {
-            // The next share of this name may be of another folder. The revocation below takes their units back.
-            for device in Vec::from_iter(self.receivers.of(share).map(|it| it.0)) {
-                self.end_receiving(call, share, device);
-            }
-        }
+        // The revocation below takes their units back.
+        self.end_receivers(call, share);
         self.close_shares(call, &[share], Ends::OnDemand);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Unshared) });
         let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
         Ok(Done::Revoked(self.revoke_selected(call, grants)))
+    }
+
+    /// The next share of this name may be of another folder. Returns the devices that were receiving.
+    fn end_receivers(&mut self, call: &Call, share: ShareId) -> Vec<DeviceRef> {
+        if self.replays_format7() {
+            return Vec::new();
+        }
+        let devices = Vec::from_iter(self.receivers.of(share).map(|it| it.0));
+        devices.iter().for_each(|device| self.end_receiving(call, share, *device));
+        devices
     }
 
     /// Has a publication wait while an ended share has more mirrors than its entry could dismiss.
@@ -126,6 +132,10 @@ impl Ledger {
     pub(crate) fn resume_if_ended(&mut self, call: &mut Call, share: ShareId) {
         if self.pruning.ended.remove(&share).is_some() {
             self.mirrors_of(share).into_iter().for_each(|it| self.end_appointment(call, share, it));
+            // An `unshare` by release 0.6 left them.
+            for device in self.end_receivers(call, share) {
+                self.on_reappointed(device, share, call.effects);
+            }
             self.retain_held(share, |_, _, _| false);
             self.spared.0.remove(&share);
             self.copies.keep_replaced(share, 0);

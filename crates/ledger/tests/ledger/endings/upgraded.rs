@@ -1,4 +1,5 @@
-//! The upgrade ends the access that release 0.6 left to a former owner through its team.
+//! The upgrade ends what release 0.6 left: a former owner's access through its team, and the receivers
+//! of an unshared share.
 
 use countdown_ledger::Request;
 use countdown_model::command::RequestId;
@@ -63,4 +64,18 @@ fn so_it_does_if_its_removal_has_left_the_audit_trail() {
             .is_ok()
     };
     assert_eq!(["ann", "bob"].map(draws), [false, true]);
+}
+
+#[test]
+fn a_receiver_that_outlasted_an_unshare_by_release_0_6_ends_when_the_name_is_shared_again() {
+    let receive = || Command::Receive { share: name("reel"), scope: Some(scope(&["."])) };
+    for was_unshared in [false, true] {
+        let mut history = ["ann"].map(join).concat();
+        let start = [publish(1), change_owners(&["ann"], &[]), receive()];
+        let unshare = was_unshared.then(|| Command::Unshare { share: name("reel"), revoke: true });
+        history.extend(start.into_iter().chain(unshare).map(|it| ("admin", it)));
+        let mut world = World::on(under_format(7, &history).0);
+        world.ok("admin", publish(2));
+        assert_eq!(world.ask("ann", receive()).is_ok(), was_unshared);
+    }
 }
