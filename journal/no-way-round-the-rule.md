@@ -35,7 +35,7 @@ The suggested mend was to delete the case of a folder that is ahead of the backu
 | Compare the dates | No promise may rest on a clock |
 | **A restore records, for each share, the backup's group and version number** | Chosen. The same list tells whether a remembered exclude is older than the backup |
 
-A group that release 0.6 restored has no such list, and still compares bare numbers.
+A group that release 0.6 restored has no such list, so [no folder counts as later than its backup](bugs/group-restored-by-0-6-compares-bare-numbers.md).
 
 The record also keeps the last patterns, for a home that is lost. An owner that the backup lacks is known by one more row in the list of withdrawals, which already goes with every version. It carries no pattern, since mirrors hold that list and patterns are for owners only. So it causes a refusal of new names, and not an exclude.
 

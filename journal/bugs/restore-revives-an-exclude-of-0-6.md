@@ -1,6 +1,6 @@
 # A restore revives an exclude that had ended under release 0.6
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/excludes.md says that a home hands in only the patterns "that are not older
 
 ## Fix
 
-None yet. `share` could ask that question also where a pattern has no number.
+`share` asks that question also if the home's patterns have no number. So it exits with 2 before such a pattern takes a published file out, and names both answers. It also asks about an exclude of release 0.6 that really is later than the backup.
+
+An ended pattern that matches no published file still returns.
 
 ## Test
 
-`scripts/known-bugs/operator/restore-revives-an-exclude-of-0-6.py` is expected to fail. It takes the number out of the home, unless `RELEASE_0_6` names that program.
+`an_exclude_of_release_0_6_takes_no_file_out_of_a_restored_share_unasked` in `tests/cli/restore/sharing_again.rs`. The tester's script passed with release 0.6 itself.

@@ -16,7 +16,7 @@ A home handed in every pattern that it remembered, however old.
 
 ## Fix
 
-Patterns are remembered with their version's number, and dropped if the backup is later. Those that release 0.6 remembered have no number, and are handed in until the home has shared once.
+Patterns are remembered with their version's number, and dropped if the backup is later. Those that release 0.6 remembered have no number, and are handed in until the home has shared once. `share` [asks before they take a file out](restore-revives-an-exclude-of-0-6.md).
 
 ## Test
 

@@ -86,8 +86,9 @@ pub(super) struct Rules {
     /// The same, for the ledger.
     pub published: ShareExcludes,
     pub doubts: Doubts,
-    /// Whether they hand in excludes from before a restore, for which the share waits no longer.
-    pub are_late: bool,
+    /// Whether they hand in excludes from before a restore, which may have ended since. Either the share
+    /// waits for them no longer, or they are from release 0.6, and may be older than the backup.
+    pub may_have_ended: bool,
     withheld: Withheld,
     /// The text of the ignore file: the folder's if that has changed it, and else the one last published.
     listed: String,
@@ -221,7 +222,8 @@ impl Share {
             excludes,
             published,
             doubts,
-            are_late: (is_restored || has_restored_record) && facts.has_gone_on(),
+            may_have_ended: (is_restored && number.is_none())
+                || ((is_restored || has_restored_record) && facts.has_gone_on()),
             withheld,
             listed,
             text_to_record: is_settled.then_some(folders.text_hash),

@@ -1,4 +1,4 @@
-//! Asks before an exclude from before a restore takes a file out of a share that has gone on.
+//! Asks before an exclude from before a restore takes a file out of a share, if that exclude may have ended.
 
 use countdown_content::{Excludes, Withheld};
 use countdown_model::excludes::Basis;
@@ -10,7 +10,7 @@ use super::ignore_texts::as_meant;
 use super::wording::named;
 
 impl Share {
-    /// An exclude that is handed in [late](Rules::are_late) may have ended since the restore. So of the
+    /// An exclude from before a restore [may have ended](Rules::may_have_ended). So of the
     /// `excluded` files, only those may leave the share that this run's options or edited ignore file list.
     pub(super) fn require_no_late_exclusion(
         &self,
@@ -18,7 +18,7 @@ impl Share {
         basis: &Basis,
         excluded: &[SharePath],
     ) -> Result<(), Refusal> {
-        if !rules.are_late {
+        if !rules.may_have_ended {
             return Ok(());
         }
         let edited = rules.folders.as_ref().filter(|it| it.is_changed && !it.is_unrecorded);

@@ -43,6 +43,30 @@ fn a_folder_that_has_missed_a_restore_is_not_later_than_the_next_backup() {
 }
 
 #[test]
+fn an_exclude_of_release_0_6_takes_no_file_out_of_a_restored_share_unasked() {
+    for (answer, files) in [("--unexclude cut", 4), ("--exclude cut", 3)] {
+        let sandbox = Sandbox::new();
+        let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+        admin.ok(&format!("{FIRST} --exclude cut"));
+        admin.ok("owners reel --add partner");
+        shell(&sandbox, "cp -a reel copy");
+        partner.ok(&format!("{SECOND} --unexclude cut"));
+        // That release kept no number.
+        let remembered = admin.home.join("excludes-reel.json");
+        let text = std::fs::read_to_string(&remembered).unwrap();
+        write(remembered, text.replace("\"number\"", "\"unknown\""));
+        group.back_up();
+        drop(serving);
+        group.restore(" --trust-all", &[&partner]);
+        let _serving = [admin.start("serve"), partner.start("serve")];
+        partner.ok(SECOND);
+        let asked = admin.run(FIRST);
+        assert!(asked.code == 2 && asked.stderr.contains("--unexclude `cut`"), "{asked:?}");
+        assert_eq!(admin.json(&format!("{FIRST} {answer}"))["files"], files);
+    }
+}
+
+#[test]
 fn an_exclude_that_ended_before_the_backup_stays_ended() {
     let sandbox = Sandbox::new();
     let (mut group, [admin, partner], serving) = with_a_share(&sandbox);

@@ -11,10 +11,11 @@ use crate::tree::Node;
 
 /// The root and number of the version that the record equals, if that is the backup's newest or was built on it.
 /// Numbers compare only within one group, so the record's history must pass through the group that was backed up.
+/// A restore by release 0.6 did not record that group.
 pub(super) fn folders_version(head: &Head, publishing: &Publishing) -> Option<(Hash, u64)> {
     let group = head.group.filter(|it| publishing.is_restored && *it != publishing.group)?;
     let own = (group, head.equals?.1);
-    let backup = publishing.ancestors.last().copied().unwrap_or((group, publishing.number));
+    let backup = publishing.ancestors.last()?;
     let mut history = head.shared.iter().flat_map(|it| &it.history).chain([&own]);
     head.equals.filter(|_| history.any(|it| it.0 == backup.0 && it.1 >= backup.1))
 }
