@@ -1,6 +1,6 @@
 # A shot that is cut stops `delegate --passes`
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ With no `--path`, `Delegate::run` in `src/commands/issue.rs` measures the parent
 
 ## Fix
 
-None yet. Measure from the top when no path is named, as `get` does.
+If no path was typed and one of the parent's is absent, the command measures from the top, as `get` does. Every other delegation is counted as before.
 
 ## Test
 
-`scripts/known-bugs/clients/cut-shot-stops-delegation.py`, which is expected to fail.
+`a_delegation_in_passes_pays_for_what_is_left_of_its_parents_paths` in `tests/cli/frames.rs`.

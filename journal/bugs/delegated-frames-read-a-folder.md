@@ -18,13 +18,18 @@ Only `check_grant` calls `without_stray_folders`, whose `has_file` counts no lin
 
 ## Fix
 
-In part. A delegation in passes lists its frames anyway, and now leaves the folders out, as `grant` does. Two cases stay open:
+In part. A delegation in passes lists its frames anyway, and leaves the folders out, as `grant` does. A link that leads to a file now counts as a frame, so a sequence of links loses its folders, and one of shots with a linked shot keeps them.
 
-- `delegate --reads` lists nothing. A listing would spend the parent's units, and would fail while no peer runs.
-- A sequence of links and folders keeps its folders. Counting links as files would drop every shot from `sh###@10-30` if one shot is a link.
+`delegate --reads` lists nothing, and stays open. Having it list was built and taken back, as it broke three ordinary delegations of frames:
 
-Neither change was built.
+| Case | With a listing |
+|---|---|
+| All 100 reads of the parent | Exit 5, as the listing spent one |
+| Frames that a following parent has yet to get | Exit 3 |
+| No peer is serving | Exit 6 |
+
+Passing over a failed listing would leave the first, and make the leak depend on luck. Peers cannot hold the line either: a holder can delegate the frame to itself as a plain path, and the ledger sees no names.
 
 ## Test
 
-`a_delegation_in_passes_leaves_out_a_folder_among_its_frames` in `tests/cli/frames.rs`. `scripts/known-bugs/clients/delegated-frames-read-a-folder.py` now uses `--reads`, and is expected to fail.
+`a_delegation_in_passes_leaves_out_a_folder_among_its_frames` and `a_link_to_a_file_counts_as_a_frame_but_a_link_to_a_shot_leaves_the_other_shots_in` in `tests/cli/frames.rs`. `scripts/known-bugs/clients/delegated-frames-read-a-folder.py` uses `--reads`, and is expected to fail.

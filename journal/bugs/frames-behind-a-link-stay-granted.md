@@ -1,6 +1,6 @@
 # `revoke --path` of frames behind a link works only on the publisher
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: yes.
 
 ## Fix
 
-None yet.
+`first_unmatched` takes frames behind a link for no match, as it takes a path.
 
 ## Test
 
-`scripts/known-bugs/grantors/frames-behind-a-link-stay-granted.py`.
+`a_revocation_of_frames_follows_a_link_above_them_and_none_inside_them` in `tests/cli/receipts/paths.rs`.

@@ -20,7 +20,9 @@ In release 0.6 too: yes, as that follows no link in an earlier version.
 
 ## Fix
 
-None yet. While a live grant pins a version in which the path cannot be looked up, name that grant and exit with 6.
+None. A version [that has a mirror](unmirrored-link-keeps-its-target.md) no longer counts as gone, and the script still fails after that change.
+
+The grantors show a version whose mirror was dismissed just as one whose only peer is lost for good. Exiting with 6 for both would fail every `revoke --path` after a lost server, until its old grants are revoked. `a_grant_of_a_version_that_is_lost_for_good_fails_no_revocation_by_path` forbids that, so it was not built. Telling them apart needs a new field on the wire. Repeat the revocation after `mirror add`.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `revoke --path` of numbered folders also revokes what their links lead to
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: yes.
 
 ## Fix
 
-None yet. Keep only the links whose parent is the sequence's folder.
+Only the links in the sequence's own folder are followed.
 
 ## Test
 
-`scripts/known-bugs/grantors/revoking-numbered-folders-ends-other-grants.py`.
+`a_revocation_of_frames_follows_a_link_above_them_and_none_inside_them` in `tests/cli/receipts/paths.rs`.

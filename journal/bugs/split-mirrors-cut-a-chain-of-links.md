@@ -1,6 +1,6 @@
 # `revoke --path` loses its way among links if only partial mirrors hold the share
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ No one peer holds everything, so `with_contents` in `src/commands/scope.rs` fall
 
 ## Fix
 
-None yet.
+If peers do not hold the whole version, the look-up covers the partial mirrors' paths too. If a link leads outside what it covers, that target is revoked and the command exits with 6, as the target may be another link.
 
 ## Test
 
-`scripts/known-bugs/grantors/split-mirrors-cut-a-chain-of-links.py`.
+`a_revocation_follows_links_from_one_partial_mirror_to_another_and_fails_at_one_that_none_has` in `tests/cli/receipts/paths.rs`. The tester's script failed before the fix and passed after it.

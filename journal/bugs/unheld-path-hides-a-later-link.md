@@ -1,6 +1,6 @@
 # `revoke --path` skips a link that is named after a path that no peer holds
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: yes, as that follows no link in an earlier version.
 
 ## Fix
 
-None yet. Go on with the next item. [The path that no peer holds](unmirrored-link-keeps-its-target.md) may be a link too.
+In a version that has a mirror, every path is looked up. The targets that were found are revoked even if another look-up fails.
 
 ## Test
 
-`scripts/known-bugs/grantors/unheld-path-hides-a-later-link.py`.
+`a_path_that_a_partial_mirror_lacks_hides_no_other_link_of_its_version` in `tests/cli/receipts/paths.rs`.

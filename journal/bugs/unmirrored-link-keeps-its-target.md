@@ -1,6 +1,6 @@
 # `revoke --path` of a link that no peer holds leaves its target's grant
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,10 @@ In release 0.6 too: yes, as that follows no link in an earlier version.
 
 ## Fix
 
-None yet. The version is gone only if no peer holds any of it. Otherwise ask a mirror's manifest, or exit with 6 and name the grants that stay.
+A version that has a mirror is not gone. If no peer can look a path up in it, the command exits with 6, and says how to find the capabilities that pin it. It does so until they are revoked. The grant itself is not revoked, since nothing shows where the link led.
+
+With a partial mirror and a serving publisher, revocations of other paths still passed: after 20 versions, a prune, a restart and a second owner. Asking a mirror for its manifest was not built, as it needs a new request.
 
 ## Test
 
-`scripts/known-bugs/grantors/unmirrored-link-keeps-its-target.py`.
+`a_revocation_by_a_link_that_a_partial_mirror_lacks_fails_until_that_version_is_not_pinned` in `tests/cli/receipts/paths.rs`.

@@ -313,7 +313,13 @@ impl Delegate {
                 scope = contents.without_stray_folders(scope, context.out).await?;
                 issue.scope = Some(scope.clone());
             }
-            measure = Some(contents.measure(&scope).await?);
+            measure = Some(match contents.measure(&scope).await {
+                // Nobody has mistyped it: a path of the parent has left the share.
+                Err(Refusal::NoSuchPath(_)) if issue.scope.is_none() => {
+                    client.capability(parent).walk(None).await?.measure()
+                }
+                measured => measured?,
+            });
         }
         let delegate = async |issue| match self.wanted.writes {
             Some(_) => client.delegate_writes(parent, issue, self.pooled).await,

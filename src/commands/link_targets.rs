@@ -92,5 +92,31 @@ async fn linked_frames(contents: &Contents, item: Scope) -> Result<Vec<SharePath
     if !contents.has(&scope).await? {
         return Ok(Vec::new());
     }
-    Ok(contents.links(&scope).await?.into_iter().map(|(path, _)| path).collect())
+    // A number may name a folder, with links of its own.
+    let is_frame = |path: &SharePath| {
+        scope.frames().iter().any(|range| path.parent().as_ref() == Some(&range.folder))
+    };
+    Ok(contents.links(&scope).await?.into_iter().map(|(path, _)| path).filter(is_frame).collect())
+}
+
+/// Whether one of `links` is known to lead to a file.
+pub async fn any_leads_to_a_file(
+    contents: &Contents,
+    links: impl Iterator<Item = &SharePath>,
+) -> Result<bool, Refusal> {
+    for link in links {
+        let kind_at_end = async {
+            match (followed(contents, link).await?, contents) {
+                (None, _) => Ok(None),
+                (Some(end), Contents::Local(catalog)) => Ok(catalog.kind_of(&end)?),
+                (Some(end), Contents::Listed(capability)) => capability.stat(&end).await.map(Some),
+            }
+        };
+        match kind_at_end.await {
+            Ok(Some(Kind::File(_))) => return Ok(true),
+            Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::NotHere) => {}
+            Err(refusal) => return Err(refusal),
+        }
+    }
+    Ok(false)
 }

@@ -107,17 +107,17 @@ pub async fn as_owner<T>(
         bail!(not_an_owner(name));
     }
     let root = root.unwrap_or(share.newest.root);
-    with_contents(context, client, &share, root, asked, work).await
+    with_contents(context, client, &share, root, asked.scope.as_slice(), work).await
 }
 
 /// For owners and administrators. A device that has no copy of the version lists it, under a capability
-/// that lasts as long as `work`.
+/// that lasts as long as `work`. If peers do not hold all of it, that has the first of `parts` that they hold.
 pub async fn with_contents<T>(
     context: &Context,
     client: &Client,
     share: &ShareView,
     root: Hash,
-    asked: &Selection,
+    parts: &[Scope],
     work: impl AsyncFnOnce(&Contents) -> Result<T, Refusal>,
 ) -> Result<T> {
     if let Ok(catalog) = context.library()?.catalog(share.id, root) {
@@ -126,13 +126,13 @@ pub async fn with_contents<T>(
     let _listing = context.out.waiting("listing");
     let grant = |scope| client.grant_lookup(share.name.clone(), root, scope);
     let look = async {
-        let cap = match grant(None).await {
-            // Peers may hold those paths without holding the rest.
-            Err(Refusal::Unavailable(_)) if asked.scope.is_some() => {
-                grant(asked.scope.clone()).await?
+        let mut issued = grant(None).await;
+        for part in parts {
+            if matches!(issued, Err(Refusal::Unavailable(_))) {
+                issued = grant(Some(part.clone())).await;
             }
-            issued => issued?,
-        };
+        }
+        let cap = issued?;
         let result = work(&Contents::Listed(client.capability(cap))).await;
         match client.revoke(cap).await {
             Ok(_) => Ok(result),
@@ -249,7 +249,8 @@ impl Contents {
         Ok(Some(scope))
     }
 
-    /// A number in a scope covers a folder of that name too. That is meant only if the sequence has no file.
+    /// A number in a scope covers a folder of that name too. That is meant only if the sequence has no
+    /// file, and no link to one.
     pub async fn without_stray_folders(&self, scope: Scope, out: Output) -> Result<Scope, Refusal> {
         let Some(frames) = only_frames(&scope) else { return Ok(scope) };
         let entries = self.entries_within(&frames).await?;
@@ -262,11 +263,16 @@ impl Contents {
             };
             let mut strays =
                 Vec::from_iter(folders.iter().map(|it| it.0).filter(|it| is_named(it)));
-            let has_file = || {
-                entries.iter().any(|(path, kind)| matches!(kind, Kind::File(_)) && is_named(path))
+            let has_file = async || {
+                let named = || entries.iter().filter(|(path, _)| is_named(path));
+                let links = named().filter(|it| matches!(it.1, Kind::Link(_))).map(|it| it.0);
+                match named().any(|(_, kind)| matches!(kind, Kind::File(_))) {
+                    true => Ok(true),
+                    false => super::link_targets::any_leads_to_a_file(self, links).await,
+                }
             };
             match strays.first() {
-                Some(first) if has_file() => {
+                Some(first) if has_file().await? => {
                     out.note(format!(
                         "left out the folders that are named like frames, such as `{first}`"
                     ));
@@ -317,7 +323,14 @@ impl Contents {
                 };
             }
             if let Some(frames) = only_frames(scope) {
-                capability.walk(Some(&frames)).await?;
+                match capability.walk(Some(&frames)).await {
+                    Err(Refusal::IsLink(link)) => {
+                        let mut folders = frames.frames().iter().map(|range| &range.folder);
+                        let behind = folders.find(|folder| folder.is_within(&link));
+                        return Err(Refusal::NoSuchPath(behind.unwrap_or(&link).clone()));
+                    }
+                    found => found?,
+                };
             }
             Ok(())
         };

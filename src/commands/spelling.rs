@@ -42,7 +42,7 @@ pub struct Lookup {
 /// The earlier versions that capabilities pin, and the paths to follow in them.
 struct Pinned {
     share: ShareView,
-    roots: Vec<Hash>,
+    versions: Vec<KeptVersion>,
     typed: Scope,
 }
 
@@ -117,8 +117,12 @@ impl Lookup {
     ) -> Result<()> {
         let (unnamed, has_live_grants) = client.not_granted(share.clone(), typed.clone()).await?;
         self.has_live_grants = has_live_grants;
-        let asked = Selection::of(typed.clone());
-        let share = &client.share(share.clone()).await?;
+        let (share, mirrors) =
+            &tokio::try_join!(client.share(share.clone()), client.mirrors(share.clone()))?;
+        // Links lead from one partial mirror's paths to another's.
+        let partial = mirrors.iter().map(|it| &it.scope).filter(|it| **it != Scope::everything());
+        let mirrored = joined(partial.chain([&typed])).ok().filter(|it| *it != typed);
+        let parts = Vec::from_iter(mirrored.into_iter().chain([typed.clone()]));
         let (earlier, library) = (earlier_versions(client, share).await?, context.library()?);
         let is_held =
             |it: &&KeptVersion| it.mirrors > 0 || library.catalog(share.id, it.root).is_ok();
@@ -126,15 +130,15 @@ impl Lookup {
         let roots = [share.newest.root].into_iter().chain(held);
         for root in Vec::from_iter(roots.take(VERSIONS_SEARCHED)) {
             let look = async |contents: &Contents| self.look_in(contents).await;
-            with_contents(context, client, share, root, &asked, look).await?;
+            with_contents(context, client, share, root, &parts, look).await?;
             // A path that a grant names was spelled right, even if it has since been deleted.
             self.missing.retain(|item| unnamed.contains(item));
             if self.missing.is_empty() {
                 break;
             }
         }
-        let roots = earlier.iter().filter(|it| it.has_holders).map(|it| it.root).collect();
-        self.pinned = Some(Pinned { share: share.clone(), roots, typed });
+        let versions = earlier.into_iter().filter(|it| it.has_holders).collect();
+        self.pinned = Some(Pinned { share: share.clone(), versions, typed });
         Ok(())
     }
 
@@ -154,30 +158,29 @@ impl Lookup {
         client: &Client,
         pinned: &Pinned,
     ) -> Result<()> {
-        let Pinned { share, roots, typed } = pinned;
-        let asked = Selection::of(typed.clone());
-        let follow = async |contents: &Contents| targets_unless_gone(contents, typed).await;
-        let lookups = roots.iter().map(async |root| {
-            (*root, with_contents(context, client, share, *root, &asked, &follow).await)
+        let Pinned { share, versions, typed } = pinned;
+        let parts = std::slice::from_ref(typed);
+        let lookups = versions.iter().map(async |version| {
+            let mut targets = Vec::new();
+            let follow = async |it: &Contents| add_targets(it, version, typed, &mut targets).await;
+            let followed = with_contents(context, client, share, version.root, parts, follow).await;
+            (version.root, targets, followed)
         });
         let mut result = Ok(());
-        for (root, targets) in
+        for (root, targets, followed) in
             stream::iter(lookups).buffered(VERSIONS_AT_ONCE).collect::<Vec<_>>().await
         {
-            match targets {
-                Ok(targets) if targets == self.targets => {}
-                Ok(targets) => {
-                    let parts = in_parts(&targets).await?;
-                    self.earlier_targets.extend(parts.into_iter().map(|it| (root, it)));
-                }
-                Err(why) => result = Err(why),
+            if targets != self.targets {
+                let parts = in_parts(&targets).await?;
+                self.earlier_targets.extend(parts.into_iter().map(|it| (root, it)));
             }
+            result = followed.and(result);
         }
         result
     }
 
     async fn look_in(&mut self, contents: &Contents) -> Result<(), Refusal> {
-        let mut missing = Vec::new();
+        let (mut missing, known) = (Vec::new(), self.targets.len());
         for item in &self.missing {
             let targets = link_targets::of(contents, item).await?;
             let mut is_found = contents.has(item).await?;
@@ -187,27 +190,51 @@ impl Lookup {
             self.targets.extend(targets);
             missing.extend((!is_found).then(|| item.clone()));
         }
+        if let Contents::Listed(capability) = contents {
+            let seen = capability.terms().await?.scope;
+            if let Some(path) = self.targets[known..].iter().find_map(|it| seen.first_outside(it)) {
+                return Err(Refusal::Unavailable(format!(
+                    "it leads to `{}`, which no peer holds, and which may be a link too",
+                    escape(&path)
+                )));
+            }
+        }
         self.missing = missing;
         Ok(())
     }
 }
 
-/// Where the links on `typed` lead. Nobody reads through those of a version that every peer lacks.
-async fn targets_unless_gone(contents: &Contents, typed: &Scope) -> Result<Vec<Scope>, Refusal> {
-    let mut targets = Vec::new();
+/// Adds where the links on `typed` lead in `version`. Fails if no peer has one of the paths, unless the
+/// version is gone: it has no mirror, and no peer is stopped that may have it.
+async fn add_targets(
+    contents: &Contents,
+    version: &KeptVersion,
+    typed: &Scope,
+    targets: &mut Vec<Scope>,
+) -> Result<(), Refusal> {
+    let mut unanswered = None;
     for item in typed.apart() {
         match (link_targets::of(contents, &item).await, contents) {
-            // Only the peers that run have said so.
+            // Only the peers that run have said so, and a mirror answers only for its own paths.
             (Err(Refusal::NotHere | Refusal::Replaced(_)), Contents::Listed(capability)) => {
-                match capability.why_not_here().await {
-                    Refusal::NotHere => break,
-                    stopped => return Err(stopped),
+                unanswered = Some(capability);
+                if version.mirrors == 0 {
+                    break;
                 }
             }
             (found, _) => targets.extend(found?),
         }
     }
-    Ok(targets)
+    let Some(capability) = unanswered else { return Ok(()) };
+    match capability.why_not_here().await {
+        Refusal::NotHere if version.mirrors == 0 => Ok(()),
+        Refusal::NotHere => Err(Refusal::Unavailable(format!(
+            "no peer can look up all of those paths in the pinned version {}; revoke the capabilities \
+             that have it as `keeps` in `countdown access SHARE --json`",
+            version.root
+        ))),
+        stopped => Err(stopped),
+    }
 }
 
 /// As few scopes as cover `all`.

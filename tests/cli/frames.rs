@@ -442,6 +442,37 @@ fn a_grant_of_frames_leaves_out_a_folder_among_them_but_a_sequence_may_be_all_fo
 }
 
 #[test]
+fn a_link_to_a_file_counts_as_a_frame_but_a_link_to_a_shot_leaves_the_other_shots_in() {
+    let cluster = Cluster::with(0, 2);
+    let files = ["held", "p.2.exr/bid", "sh1/a"];
+    files.iter().for_each(|file| write(cluster.path("reel").join(file), file));
+    for (link, target) in [("p.1.exr", "held"), ("sh2", "sh1")] {
+        std::os::unix::fs::symlink(target, cluster.path("reel").join(link)).unwrap();
+    }
+    cluster.share(&[]);
+    cluster.admin().ok("owners reel --add agent-2");
+    for owner in [cluster.admin(), cluster.agent(2)] {
+        let cap = owner.ok("grant reel --to agent-1 --reads 99 --path held p.#.exr sh#@1-2");
+        let codes = files.map(|file| cluster.agent(1).run(&format!("ls {cap} {file}")).code);
+        assert_eq!(codes, [0, 3, 0]);
+    }
+}
+
+#[test]
+fn a_delegation_in_passes_pays_for_what_is_left_of_its_parents_paths() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("sh1/a", 10), ("sh2/a", 10), ("sh3/a", 10), ("sh4/a", 10)]);
+    let parent = cluster.admin().ok("grant reel --to agent-2 --reads 9999 --follow --path sh1 sh2");
+    std::fs::remove_dir_all(cluster.path("reel/sh2")).unwrap();
+    cluster.share(&[]);
+    let delegate = format!("delegate {parent} --to agent-1 --passes 1");
+    let cap = cluster.agent(2).ok(&delegate);
+    cluster.agent(1).ok(&format!("get {cap} copy"));
+    assert!(cluster.path("copy/sh1/a").exists());
+    cluster.agent(2).refused(3, &format!("{delegate} --path sh2"));
+}
+
+#[test]
 fn a_delegation_in_passes_leaves_out_a_folder_among_its_frames() {
     let cluster = Cluster::with(0, 2);
     let files = ["p.1.exr", "p.2.exr/bid", "p.3.exr", "sh1/a", "sh2/a", "sh3/a"];

@@ -9,7 +9,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::scope::{Contents, with_contents};
 use crate::context::Context;
-use crate::input::Selection;
 
 /// How many names are looked up at once in a version that only peers have.
 const LOOKUPS: usize = 16;
@@ -23,7 +22,7 @@ pub(super) async fn newest_hashes(
     name: &Name,
     paths: &[SharePath],
 ) -> Result<Hashes> {
-    let (mut share, all) = (client.share(name.clone()).await?, Selection::default());
+    let mut share = client.share(name.clone()).await?;
     let mut tries = 1..TRIES;
     loop {
         if share.ended {
@@ -31,7 +30,7 @@ pub(super) async fn newest_hashes(
         }
         let (root, look_up) =
             (share.newest.root, async |newest: &Contents| hashes_in(newest, paths).await);
-        let found = with_contents(context, client, &share, root, &all, look_up).await;
+        let found = with_contents(context, client, &share, root, &[], look_up).await;
         if found.is_err() {
             share = client.share(name.clone()).await?;
         }

@@ -148,6 +148,98 @@ fn a_grant_of_a_version_that_is_lost_for_good_fails_no_revocation_by_path() {
     new.ok("revoke --share reel --path b");
 }
 
+/// Only `peer-2` still has the first version, and only its `mirrored` paths. There `hero` led to
+/// `takes/1`, which the capability covers.
+fn pinned_on_a_partial_mirror(mirrored: &str) -> (Cluster, String) {
+    let cluster = Cluster::with(3, 1);
+    let [admin, first, second] = ["admin", "peer-1", "peer-3"].map(|name| cluster.device(name));
+    for (folder, take) in [("old", "takes/1"), ("new", "takes/2")] {
+        for file in ["a-note", "takes/1", "takes/2"] {
+            write(cluster.path(folder).join(file), file);
+        }
+        symlink(take, cluster.path(folder).join("hero")).unwrap();
+    }
+    first.ok("share old --name reel");
+    first.ok("owners reel --add admin");
+    admin.ok("owners reel --add peer-3");
+    admin.ok(&format!("mirror add reel --to peer-2 --path {mirrored}"));
+    let cap = admin.ok("grant reel --to agent-1 --reads 99 --path takes/1");
+    second.ok("share new --name reel --allow-revert");
+    admin.ok("remove peer-1 --transfer-to admin");
+    cluster.agent(1).bytes(&format!("cat {cap} takes/1"));
+    (cluster, cap)
+}
+
+#[test]
+fn a_path_that_a_partial_mirror_lacks_hides_no_other_link_of_its_version() {
+    let (cluster, cap) = pinned_on_a_partial_mirror("takes hero");
+    let revoke = "revoke --share reel --path a-note hero --wait";
+    assert_eq!(cluster.admin().run(revoke).code, 6);
+    cluster.agent(1).refused(4, &format!("cat {cap} takes/1"));
+    cluster.admin().ok(revoke);
+}
+
+#[test]
+fn a_revocation_by_a_link_that_a_partial_mirror_lacks_fails_until_that_version_is_not_pinned() {
+    let (cluster, cap) = pinned_on_a_partial_mirror("takes");
+    let revoke = "revoke --share reel --path hero";
+    let said = cluster.admin().run(revoke);
+    assert!(said.code == 6 && said.stderr.contains("`keeps`"), "{said:?}");
+    cluster.admin().ok("revoke --share reel --path takes/2");
+    cluster.admin().ok(&format!("revoke {cap}"));
+    cluster.admin().ok(revoke);
+}
+
+#[test]
+fn a_revocation_follows_links_from_one_partial_mirror_to_another_and_fails_at_one_that_none_has() {
+    let cluster = Cluster::with(3, 1);
+    let (admin, job) = (cluster.admin(), cluster.agent(1));
+    for file in ["takes/1/a", "good/note", "edit/note", "lost/note"] {
+        write(cluster.path("reel").join(file), file);
+    }
+    let links = [("good/hero", "takes/1"), ("lost/hero", "takes/1")];
+    for (link, target) in [links, [("edit/good", "good/hero"), ("edit/lost", "lost/hero")]].concat()
+    {
+        symlink(format!("../{target}"), cluster.path("reel").join(link)).unwrap();
+    }
+    cluster.device("peer-1").ok("share reel --name reel");
+    cluster.device("peer-1").ok("owners reel --add admin");
+    admin.ok("mirror add reel --to peer-2 --path takes good");
+    admin.ok("mirror add reel --to peer-3 --path edit");
+    admin.ok("remove peer-1 --transfer-to admin");
+    let grant = || admin.ok("grant reel --to agent-1 --reads 99 --path takes/1");
+    for path in ["edit/good", "good/hero/a"] {
+        let cap = grant();
+        admin.ok(&format!("revoke --share reel --path {path} --wait"));
+        job.refused(4, &format!("cat {cap} takes/1/a"));
+    }
+    grant();
+    admin.ok("revoke --share reel --path edit/note");
+    let said = admin.run("revoke --share reel --path edit/lost");
+    assert!(said.code == 6 && said.stderr.contains("`lost/hero`"), "{said:?}");
+}
+
+#[test]
+fn a_revocation_of_frames_follows_a_link_above_them_and_none_inside_them() {
+    let cluster = Cluster::with(1, 1);
+    let (owner, job) = (cluster.device("peer-1"), cluster.agent(1));
+    for file in ["v2/shots/sh1/plate", "assets/skin"] {
+        write(cluster.path("reel").join(file), file);
+    }
+    for (link, target) in [("latest", "v2"), ("v2/shots/sh1/assets", "../../../assets")] {
+        symlink(target, cluster.path("reel").join(link)).unwrap();
+    }
+    owner.ok("share reel --name reel");
+    let grant = |path| owner.ok(&format!("grant reel --to agent-1 --reads 99 --path {path}"));
+    let assets = grant("assets");
+    for revoker in [cluster.admin(), cluster.device("peer-1")] {
+        let shots = grant("v2");
+        revoker.ok("revoke --share reel --path latest/shots/sh#@1-2 --wait");
+        job.refused(4, &format!("cat {shots} v2/shots/sh1/plate"));
+        job.bytes(&format!("cat {assets} assets/skin"));
+    }
+}
+
 #[test]
 fn an_administrator_shuts_a_path_that_no_grant_names() {
     let cluster = studio();
