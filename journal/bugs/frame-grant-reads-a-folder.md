@@ -20,7 +20,7 @@ A scope compares names alone, and each name covers all that is below it.
 
 Having peers serve only files under a sequence was not built, for two reasons. Release 0.6 grants whole shots by `sh###@10-20`, which was tried, and stored grants of that kind would stop. And a holder could delegate the frame to itself as a plain path.
 
-Under a following grant, a folder that an owner later publishes under a frame's name is covered. So is one that replaces any granted file.
+Under a following grant, a folder that an owner later publishes under a frame's name [is covered](following-frames-cover-a-later-folder.md). So is one that replaces any granted file.
 
 ## Test
 

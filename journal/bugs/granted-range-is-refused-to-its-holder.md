@@ -18,7 +18,7 @@ Both work if frame 2 is missing altogether. In release 0.6 too: no. It came with
 
 ## Fix
 
-None has been tried. The cut stays, since the leak that it mends is worse.
+None fits the present format. The holder sees frames 1 and 3, just as if the owner had withheld a real frame 2. If `get` or `delegate` took the part that is held, a job would get a short range with exit 0. Only a scope that says "files only" would tell the two apart, and the ledger has no such scope. The cut stays, since the leak that it mends is worse. Leave out `--path`, or the frame list.
 
 ## Test
 

@@ -18,7 +18,7 @@ A folder that was later than the backup asked no peer, since every mirror would 
 
 The new request `Upkeep::LaterRoot` says which version each peer holds last. A watch or a `--path` is refused if this home does not have that version. A mirror that is only behind refuses nothing.
 
-Work that no serving peer has mirrored is still passed over. Refusing whenever another owner or a mirror is off would stop the ordinary job of the server that has the latest files.
+Work that no serving peer has mirrored is [still passed over](path-passes-over-unmirrored-work.md). Refusing whenever another owner or a mirror is off would stop the ordinary job of the server that has the latest files.
 
 ## Test
 

@@ -16,7 +16,7 @@ A backup dropped the mirrors of an ended share, so that none would delete what m
 
 ## Fix
 
-The appointments stay, but the request to delete does not. The mirror keeps its copy and says so, until the owner repeats the `unshare`. A backup file of an earlier release still lacks those appointments.
+The appointments stay, but the request to delete does not. The mirror keeps its copy and says so, until the owner repeats the `unshare`. A backup file of an earlier release [still lacks those appointments](backup-of-0-6-forgets-a-waiting-unshare.md).
 
 The first attempt left the ledger alone, and had `unshare` ask every peer for a copy. It passed for an administrator and failed the tester's script: a plain owner cannot see a peer that serves none of its shares.
 

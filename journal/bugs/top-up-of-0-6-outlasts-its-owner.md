@@ -18,7 +18,7 @@ Release 0.6 kept no record of such a top-up, and `enter_format8` does not make o
 
 ## Fix
 
-None yet.
+None. Rebuilding the records from the trail at the upgrade was weighed, and not built. The trail drops old rows, so it could not be complete, and a record that is rebuilt wrongly revokes a running job. `revoke --holder` of the former owner ends those reads.
 
 ## Test
 

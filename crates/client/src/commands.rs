@@ -159,7 +159,8 @@ impl Client {
     }
 
     /// Issues a capability for the share's newest version to each holder, in their order.
-    /// Refused unless peers hold all its paths in that version.
+    /// Refused if the grantors know that peers lack some of its paths in that version. No peer is asked:
+    /// `countdown_mirror::require_not_lost` does that, as the `grant` command does.
     pub async fn grant(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
         self.issuing_by_name(Command::Grant { share, issue, for_mirror: false }).await
     }

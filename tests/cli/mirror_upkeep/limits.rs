@@ -4,6 +4,10 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
+use countdown_client::Client;
+use countdown_model::Scope;
+use countdown_model::command::Issue;
+
 use crate::common::{Cluster, MIB, Process, assert_same_folders, eventually, noise, write};
 use crate::full_disk::Disk;
 
@@ -211,6 +215,26 @@ fn frames_that_a_small_home_has_confirmed_are_granted_after_their_job_has_left_a
     }
     assert!(server.stop());
     admin.refused(6, &grant(" --path lost"));
+}
+
+/// An open bug: see `journal/bugs/library-grants-lost-files.md`.
+#[test]
+#[should_panic = "a lost file was granted"]
+fn the_library_grants_no_file_that_the_command_refuses_as_lost() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 10)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    write(cluster.path("job/shot/frame"), "frame");
+    cluster.device("peer-1").ok("share job --name reel --path shot");
+    cluster.admin().ok("mirror remove reel --to admin");
+    let refusal = cluster.admin().refused(6, "grant reel --to agent-1 --reads 9 --path plate");
+    assert!(refusal.contains("no peer holds"), "{refusal}");
+    let granted = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (to, scope) = (vec!["agent-1".parse().unwrap()], Scope::parse(["plate"]).ok());
+        let client = Client::open(cluster.admin().home).unwrap();
+        client.grant("reel".parse().unwrap(), Issue { to, reads: 9, scope, leaves: None }).await
+    });
+    assert!(granted.is_err(), "a lost file was granted");
 }
 
 #[test]

@@ -94,6 +94,21 @@ fn settings_and_endings() -> Vec<[Command; 2]> {
     all
 }
 
+/// An open bug: see `journal/bugs/late-removal-undoes-anothers-addition.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late removal took effect")]
+async fn a_late_removal_undoes_no_later_addition_by_another_device() {
+    let bed = bed_with_guest().await;
+    let owners = |add, remove| Command::ChangeOwners { share: name("reel"), add, remove };
+    let (_, other) = bed.named_peer(DeviceId([21; 32]), "other").await;
+    command(&bed.group, owners(vec![name("guest"), name("other")], vec![])).await;
+    let late = RequestId { floor: bed.grantors[0].0.status().applied, nonce: 1 };
+    command(&other, owners(vec![name("guest")], vec![])).await;
+
+    let reply = send_once(&bed, late, &owners(vec![], vec![name("guest")])).await;
+    assert!(!matches!(reply, Ok(Reply::Done(_))), "the late removal took effect");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_late_setting_or_ending_undoes_no_later_command_of_its_device() {
     for leader_falls in [false, true] {
