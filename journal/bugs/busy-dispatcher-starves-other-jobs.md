@@ -40,3 +40,4 @@ The tester's script then passed three times, with a p99 of 28 to 51 ms.
 ## Test
 
 The scheduler's stories: `news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick` counts the reviews, and `a_flood_under_a_used_up_count_is_told_so_and_no_read_after_a_top_up_is` the backlog.
+`scenarios/speed/busy-dispatcher.toml` plays the tester's load on real processes, with its limit. It needs idle cores, so CI does not play it.

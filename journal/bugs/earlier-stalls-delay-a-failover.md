@@ -29,3 +29,4 @@ With the readers on two cores, runs in turn served 6,500, 3,500 and 2,200, for 3
 ## Test
 
 The scheduler's stories: `earlier_stalls_keep_only_a_starved_reader_at_a_frozen_peer_for_long`. It failed without the fix.
+`scenarios/faults/peers-deaf-after-stalls.toml` plays the load on real processes, with its limit. It needs idle cores, so CI does not play it.
