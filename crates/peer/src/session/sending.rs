@@ -64,8 +64,7 @@ impl Session {
         Ok(())
     }
 
-    /// Finishes a flush with a unit only for the last reply that has begun. Returns the bytes of all
-    /// that have begun.
+    /// Finishes a flush with units only for the replies that have begun. Returns the bytes of those.
     async fn give_way(&mut self) -> io::Result<usize> {
         self.put_off_ready();
         while let Some(Leaving { request, unit, .. }) =
@@ -75,12 +74,6 @@ impl Session {
             self.put_off.push_front(request);
             self.unspent.push(unit);
         }
-        // The replies before the last have left. Their places time the link, so those last to the end.
-        let last = self.leaving.pop();
-        let _places = Vec::from_iter(self.leaving.iter_mut().map(|it| it.request.place.take()));
-        self.round.sent += self.leaving.len();
-        self.settle();
-        self.leaving.extend(last);
         let bytes = self.connection.writer.pending();
         let progress = self.connection.writer.progress();
         progress.unless_stalled(STALL_LIMIT, self.flush_begun()).await??;
