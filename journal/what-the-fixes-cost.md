@@ -23,3 +23,27 @@ scripts/time-commands.py target/release/countdown everyday --runs 3
 A first `share` takes about a quarter longer. The other large differences fell in turns in which the machine waited for its host: 9 s of processor time in the new build's first, and 57 s in its third.
 
 `put` was not timed, as the machine lacked the rsync that its script compares with.
+
+## The brief's three failures
+
+Release builds of 04a9c474 and bea7a832 took turns in the same way, three times each, by `scripts/fault-scenarios.py 1 studio refill-storm deep-tree fan-out`.
+
+| Scenario | Figure | Release 0.6 | bea7a832 |
+|---|---|---|---|
+| `studio` | Verdict | 3 passes | 3 passes |
+| | A read at p99, ms | 3.2, 3.3, 3.3 | 3.4, 3.3, 3.4 |
+| | A revocation at p99, ms | 3.8, 4.1, 3.5 | 4.1, 4.2, 3.9 |
+| `refill-storm` | Entitled reads that were refused | 0, 0, 0 | 0, 0, 0 |
+| | A read at p99, ms | 34, 143, 30 | 193, 42, 205 |
+| | Refills a second, for 130,000 reads | 42,700, 42,600, 42,900 | 34,400, 34,100, 34,100 |
+| `deep-tree` | Entitled reads that were refused, of about 400,000 | 74,012, 81,163, 79,529 | 58,200, 35,492, 45,962 |
+| | Late or refused | 27%, 28%, 27% | 27%, 24%, 26% |
+| `fan-out` | Entitled reads that were refused | 0, 0, 43 | 0, 0, 773 |
+| | Late or refused | 1.9%, 2.0%, 2.5% | 1.4%, 1.6%, 3.7% |
+| | The worst leak | 36, 26, 30 | 26, 25, 31 |
+
+**All 18 runs of the three failures are void, and none met its targets.** The lab voids a run whose own load falls behind or short. So these figures compare the builds, and show no promise of waits to hold.
+The machine waited for its host for 24, 31 and 57 s of processor time in the old build's turns, and for 43, 7 and 169 s in the new one's. The slow turns of `refill-storm` and `fan-out` are mostly those.
+
+`deep-tree` refused no read [on another machine](runs-on-idle-cores.md#the-three-failures), where its generator ran 0.3 s late. Here it ran 1.4 to 2.4 s late, and the lab gives a read up after 2 s. That is the likely cause, but it was not traced.
+bea7a832 also held a change to stuck replies that [was undone](bugs/revoked-stuck-reader-is-cut-off.md).

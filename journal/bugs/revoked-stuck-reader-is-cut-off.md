@@ -1,4 +1,4 @@
-# Replies that had left counted as outstanding behind a stuck one
+# Replies from the disk held their units behind a stuck one
 
 Area: serving. State: fixed.
 
@@ -12,16 +12,17 @@ CI, at a load of about eight times the cores.
 
 ## Cause
 
-A peer spent the units of a flush only when all of it had left. If the reader stopped taking bytes, the replies before the stuck one kept their units for up to 60 s. They filled the leaf's window, and `show` counted them as outstanding and not as served.
+A peer spends the units of a flush when all of it has left. It flushes at 512 KiB, but replies that came from the disk together missed that rule. So several of 1 MiB could begin in one flush, and keep their units for 60 s if the reader stopped.
 
-The test's replies of 1 MiB each have a flush of their own, unless several come from the disk together. With the file dropped from the page cache every 3 ms, the old test failed one of six runs, after 62 s. We infer that CI's machine had evicted the file.
-
-Our first guess was wrong: units that are put back after a revocation are reported.
+With the file dropped from the page cache every 3 ms, the test failed one of six runs. We infer that CI's machine had evicted the file. Our first guess, that units which are put back go unreported, was wrong.
 
 ## Fix
 
-When a flush has to wait for the socket, the peer spends every begun reply but the last. That one still keeps its unit, and holds up `revoke --wait`, as the manual says.
+Replies from the disk are flushed at the same size as others.
+
+**The first fix broke promise 2.** When a flush had to wait, it spent every begun reply but the last, as those seemed to have left. They had only been written to the stream, and TLS may hold them until the flush ends.
+Its own test passed. The simulation failed that promise in 109 of 3,200 seeds, with a worst leak of 95, and the change was undone. It had been committed without a sweep.
 
 ## Test
 
-That test now also plays replies of 48 KiB, which share a flush. It failed without the fix, after 61 s.
+`replies_that_come_from_the_disk_together_begin_one_by_one` in `tests/cli/slow_link.rs`. Without the fix, 5 of 12 runs were still waiting after 20 s.

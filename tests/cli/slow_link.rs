@@ -1,10 +1,12 @@
 //! A connection whose replies cannot leave.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 
 use countdown_client::RawPeer;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::{Refusal, SharePath};
+use rustix::fs::{Advice, fadvise};
 
 use crate::common::{Cluster, MIB, eventually, noise};
 use crate::following::library;
@@ -13,16 +15,26 @@ const READS: u64 = 600;
 
 /// A holder that has asked for far more than a socket takes, and has read only the first reply.
 async fn stuck_holder(length: u32) -> (Cluster, String, RawPeer) {
+    stuck_holder_of(1, length, |_| {}).await
+}
+
+/// The same, over a file of so many `blocks`, which it reads in turn after `prepare` has seen it.
+async fn stuck_holder_of(
+    blocks: usize,
+    length: u32,
+    prepare: fn(File),
+) -> (Cluster, String, RawPeer) {
     let cluster = Cluster::new();
-    cluster.share(&[("plate", MIB), ("note", 9)]);
+    cluster.share(&[("plate", blocks * MIB), ("note", 9)]);
     let cap = cluster.admin().ok("grant reel --to agent-1 --reads 10000");
     let (client, capability) = library(&cluster, &cap);
     let path: SharePath = "plate".parse().unwrap();
     let owner = capability.mirrors(&path).await.unwrap().remove(0).endpoint;
     let mut peer = RawPeer::dial(&**client.group().network(), &owner).await.unwrap();
+    prepare(File::open(cluster.path("reel/plate")).unwrap());
     for id in 0..READS {
-        let operation =
-            Operation::Read { path: path.clone(), offset: 0, length, known_entry: false };
+        let offset = (id as usize % blocks * MIB) as u64;
+        let operation = Operation::Read { path: path.clone(), offset, length, known_entry: false };
         peer.send(&ToPeer::Request { id, cap: capability.id(), operation }).await.unwrap();
     }
     assert!(matches!(peer.next().await.unwrap().0, FromPeer::Served { .. }));
@@ -65,7 +77,19 @@ async fn replies_that_cannot_leave_hold_up_no_other_read_and_are_counted_once() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_stops_the_replies_that_have_not_begun() {
-    let (cluster, cap, peer) = stuck_holder(MIB as u32).await;
+    revoke_while_stuck(stuck_holder(MIB as u32).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_that_come_from_the_disk_together_begin_one_by_one() {
+    let evict = |file: File| {
+        file.sync_all().unwrap();
+        fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+    };
+    revoke_while_stuck(stuck_holder_of(64, MIB as u32, evict).await).await;
+}
+
+async fn revoke_while_stuck((cluster, cap, peer): (Cluster, String, RawPeer)) {
     cluster.admin().ok(&format!("revoke {cap}"));
     let left = eventually("at most one reply is out", || {
         let view = cluster.admin().json(&format!("show {cap}"));
