@@ -22,4 +22,4 @@ That fix has a cost, which this test no longer sees. In a folder with no untouch
 
 ## Test
 
-That test.
+That test, and `an_emptied_folder_reads_all_of_a_large_record_and_still_writes_little` for the cost.

@@ -20,4 +20,4 @@ A rebuild that lacks no file, and has none with an earlier date, has seen the ne
 
 ## Test
 
-None. The fix [let a backup undo a fix](plain-copy-of-backup-undoes-a-fix.md), and was taken back. The refusal is now part of [an open bug](remade-directory-is-refused.md).
+`scripts/known-bugs/writes/rebuild-cannot-go-back.py` is expected to fail. The fix [let a backup undo a fix](plain-copy-of-backup-undoes-a-fix.md), and was taken back. [A directory that is made again](remade-directory-is-refused.md) is refused for the same reason.

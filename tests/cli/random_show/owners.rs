@@ -454,15 +454,15 @@ impl<'a> Studio<'a> {
         if self.owners[at].since_shot.was_watched {
             let ran = self.run_share(at, options, |ran| ran.code != 6);
             let is_refused = ran.code == 2 && ran.stderr.contains("has no new work");
-            let is_published = ran.code == 0 || ran.stderr.contains("new work was published");
-            assert!(
-                codes.contains(&ran.code)
-                    || is_published
-                    || (is_refused && self.part == Part::Shot),
-                "{ran:?}"
-            );
+            let is_in_doubt = ran.code == 2 && ran.stderr.contains("new work was published");
+            let is_published = ran.code == 0 || is_in_doubt;
             self.excluded.extend(Some(ending).filter(|it| is_published && !it.is_empty()));
             self.inspect();
+            let asks = is_in_doubt || (is_refused && self.part == Part::Shot);
+            assert!(
+                codes.contains(&ran.code) || (asks && !self.leftovers(at, "").is_empty()),
+                "{ran:?}"
+            );
             assert!(!self.has_new_work(at, ending), "{ran:?}");
             if ran.stderr.contains("was emptied") || self.owners[at].has_watch_said("was emptied") {
                 return DELETE;

@@ -38,6 +38,8 @@ struct Studio<'a> {
     withdrawn: Files,
     /// The old names of the files that the copy has renamed in the share.
     renamed: BTreeSet<String>,
+    /// The frames that the scratch folder has shared since it was made.
+    jobs_frames: Files,
     /// Whether the share's ignore file leaves the movies out.
     ignores_movies: bool,
 }
@@ -68,6 +70,7 @@ impl<'a> Studio<'a> {
             confirmed: Files::new(),
             withdrawn: Files::new(),
             renamed: BTreeSet::new(),
+            jobs_frames: Files::new(),
             ignores_movies: false,
         };
         (0..PLATES).for_each(|_| drop(studio.save("main", "plates", "exr")));
@@ -160,9 +163,18 @@ impl<'a> Studio<'a> {
             "mkdir -p job/sh; cd job/sh; for it in a b c; do test -e $it || echo $it > $it; done",
         );
         let frame = self.save("job", "sh", "exr");
+        self.jobs_frames.retain(|hash, _| start != with_lines && self.confirmed.contains_key(hash));
         let ran = self.share("job", " --path sh --wait");
-        let is_in_doubt = ran.code == 2 && ran.stderr.contains("new work was published");
-        assert!(ran.code == 0 || (is_in_doubt && start != with_lines), "{ran:?}");
+        // A task loses one frame, keeps three files and adds one, so each earlier frame stays in doubt.
+        let is_in_doubt = ran.stderr.contains("new work was published");
+        let expected = if self.jobs_frames.is_empty() { (0, false) } else { (2, true) };
+        assert_eq!(
+            (ran.code, is_in_doubt),
+            expected,
+            "it has lost {:?}: {ran:?}",
+            self.jobs_frames.values()
+        );
+        self.jobs_frames.extend([frame.clone()]);
         self.confirmed.extend([frame]);
     }
 

@@ -533,9 +533,15 @@ fn a_watch_publishes_no_half_of_a_links_turn() {
 #[test]
 fn a_watch_makes_no_new_record_in_a_folder_that_is_being_deleted() {
     let mut show = Show::of("a=1 b=1 c=1");
-    for (edits, has_record) in
-        [("a=2", true), (".countdown= a=", false), ("b=", false), ("a=2", true)]
-    {
+    for (edits, has_record) in [
+        ("a=2", true),
+        (".countdown=", false),
+        ("a=2", true),
+        (".countdown= a=", false),
+        ("b=", false),
+        ("b=", false),
+        ("a=2", true),
+    ] {
         show.edit("main", edits);
         show.share(ANN, "main")
             .unwrap()
@@ -639,25 +645,53 @@ fn a_damaged_record_is_refused_and_changes_nothing() {
     assert_eq!(show.work(ANN, "main", "a=").unwrap(), "b=1");
 }
 
-#[test]
-fn one_changed_file_reads_and_writes_little_of_a_large_record() {
-    let mut show = Show::of("sh25/f=1");
+/// Its folder has only `sh25/f`, and none of the other 50,000 files in its record.
+fn with_a_large_record() -> Show {
+    let show = Show::of("sh25/f=1");
     let record = Record::in_folder(&show.path("main"), &reel(), GroupId([0; 16]));
     let file = Some(Kind::File(FileEntry::of(b"")));
     let paths = (0..50_000).map(|it| format!("sh{}/in/{it}", it % 50).parse().unwrap());
     record.note_fetched(paths.map(|path| (path, file.clone()))).unwrap();
-    // With none of its recorded files the folder would be emptied, which only the whole record can show.
-    fs::create_dir_all(show.path("main/sh0/in")).unwrap();
-    fs::write(show.path("main/sh0/in/0"), "").unwrap();
-    let before = record_files(&show.path("main"));
+    show
+}
+
+/// A part of that record with no row of `sh25`.
+fn far_part(show: &Show) -> PathBuf {
     let has =
         |file: &PathBuf, text: &[u8]| crate::support::contains(&fs::read(file).unwrap(), text);
-    fs::write(before.iter().find(|it| has(it, b"sh40/in/40") && !has(it, b"sh25/")).unwrap(), "")
-        .unwrap();
+    let mut files = record_files(&show.path("main")).into_iter();
+    files.find(|it| has(it, b"sh40/in/40") && !has(it, b"sh25/")).unwrap()
+}
+
+#[track_caller]
+fn assert_an_edit_writes_one_part(show: &mut Show) {
+    let before = record_files(&show.path("main"));
     assert_eq!(show.work(ANN, "main sh25/f", "sh25/f=2").unwrap(), "sh25/f=2");
     let after = record_files(&show.path("main"));
     assert!(before.len() > 12 && after.len() == before.len());
     assert_eq!(after.difference(&before).count(), 1);
+}
+
+#[test]
+fn one_changed_file_reads_and_writes_little_of_a_large_record() {
+    let mut show = with_a_large_record();
+    fs::create_dir_all(show.path("main/sh0/in")).unwrap();
+    fs::write(show.path("main/sh0/in/0"), "").unwrap();
+    fs::write(far_part(&show), "").unwrap();
+    assert_an_edit_writes_one_part(&mut show);
+}
+
+/// Only the whole record can show that no file is untouched.
+#[test]
+fn an_emptied_folder_reads_all_of_a_large_record_and_still_writes_little() {
+    let mut show = with_a_large_record();
+    let part = far_part(&show);
+    let sound = fs::read(&part).unwrap();
+    fs::write(&part, "").unwrap();
+    assert!(show.work(ANN, "main sh25/f", "sh25/f=3").unwrap_err().contains("the folder's record"));
+    assert_eq!(show.files(), "sh25/f=1");
+    fs::write(part, sound).unwrap();
+    assert_an_edit_writes_one_part(&mut show);
 }
 
 fn on_disk(top: &Path, below: &str, tree: &mut Tree) {

@@ -23,6 +23,7 @@ use crate::common::{Cluster, write};
 use crate::true_copies::shell;
 
 const STEPS: usize = 100;
+const JOBS: usize = 12;
 const SHOTS: [&str; 3] = ["a", "b", "b/deep"];
 /// A new folder takes one of these names, so most take the place of an earlier one.
 const PLACES: [&str; 5] = ["show", "copy", "laptop", "scratch", "disk"];
@@ -59,6 +60,19 @@ fn no_folder_undoes_what_it_has_not_seen_and_none_is_refused_its_own_work() {
             eprint!("seed {seed}, step {step}: {name} ");
             project.step(name);
             project.sources.forget_changed(&project.folders);
+        }
+    });
+}
+
+/// The steps above seldom take a file from a job's folder.
+#[test]
+fn a_jobs_lost_files_go_by_the_manuals_table() {
+    super::for_each_seed(|seed| {
+        let cluster = Cluster::with(2, 1);
+        let mut project = Project::new(&cluster, &["admin", "peer-1"], seed);
+        for job in 0..JOBS {
+            eprint!("seed {seed}, job {job}: scratch ");
+            project.run_job("scratch", &format!("jobs/{job}"));
         }
     });
 }
@@ -169,6 +183,31 @@ impl<'a> Project<'a> {
         );
         (first..first + 2).for_each(|frame| self.save(name, &format!("{shot}/{frame}")));
         self.share(name, Some(shot));
+    }
+
+    /// A new folder shares a few frames of a new `shot`. Twice, it then loses, redoes and adds some.
+    fn run_job(&mut self, name: &'static str, shot: &str) {
+        self.make_empty(name);
+        let frames = self.random.random_range(2..6);
+        (0..frames).for_each(|frame| self.save(name, &format!("{shot}/{frame}")));
+        self.share(name, Some(shot));
+        for next in frames..frames + 2 {
+            for path in self.folder(name).files.clone().into_keys() {
+                match self.random.random_range(0..5) {
+                    0..2 => {
+                        self.folder(name).files.remove(&path);
+                        fs::remove_file(self.cluster.path(name).join(path)).unwrap();
+                    }
+                    2 => self.save(name, &path),
+                    _ => {}
+                }
+            }
+            if self.random.random() {
+                self.save(name, &format!("{shot}/{next}"));
+            }
+            eprintln!("has {:?}", self.folder(name).files);
+            self.share(name, Some(shot));
+        }
     }
 
     /// `*` leaves the folder's record behind.

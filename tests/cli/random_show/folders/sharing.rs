@@ -8,7 +8,7 @@ use countdown_client::Client;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::oracle::{Asked, Files, Folder, covers};
+use super::oracle::{Asked, Fate, Files, Folder, covers};
 use super::{Project, text};
 use crate::common::{Process, eventually};
 use crate::random_show::faults::Grantors;
@@ -111,22 +111,29 @@ impl Project<'_> {
             (self.must_go(name, part), folder.is_main && part.is_none());
         let may_be_emptied = self.history.may_be_emptied(folder, &must_go);
         let may_be_only_emptied = may_be_emptied && !self.history.has_new_work(folder, part);
-        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go);
+        let (fate, lost) = (self.fate(name, part), self.history.lost(folder, part));
+        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go, fate);
         for allows_revert in [false, true] {
             let (asked, started) = (Asked { part, allows_revert }, Instant::now());
             let line = self.share_line(name, asked);
             let ran = self.cluster.device(self.folders[name].0).once_available(&line);
-            eprintln!("  {} runs `{line}`: exit {}", self.folders[name].0, ran.code);
+            eprintln!("  {} runs `{line}`: exit {}, {fate:?}", self.folders[name].0, ran.code);
             assert!(
                 !(is_whole_again && ran.code == 0 && ran.stderr.contains("was emptied")),
                 "a rebuild succeeds, though its old files stay: {ran:?}"
             );
             let has_kept_files = ran.code == 2 && ran.stderr.contains("new work was published");
-            if ran.code == 0 || (has_kept_files && self.folders[name].1.may_have_doubts) {
-                self.folders.get_mut(name).unwrap().1.may_have_doubts &=
-                    has_kept_files || part.is_some();
+            if ran.code == 0 || has_kept_files {
                 self.share_time = started.elapsed();
-                return self.judge(name, asked);
+                let folder = &mut self.folders.get_mut(name).unwrap().1;
+                if has_kept_files {
+                    assert!(self.history.may_ask(folder, part), "nothing is in doubt: {ran:?}");
+                } else {
+                    assert_ne!(fate, Some(Fate::StayInDoubt), "it does not ask: {ran:?}");
+                    self.history.on_not_asked(folder, part);
+                }
+                self.judge(name, asked);
+                return self.assert_have_met(fate, &lost);
             }
             if !(may_be_only_emptied && ran.stderr.contains("was emptied")) {
                 self.history.on_refused(&self.folders[name].1, asked, &ran.stderr);
@@ -136,6 +143,18 @@ impl Project<'_> {
                 return;
             }
         }
+    }
+
+    fn fate(&self, name: &'static str, part: Option<&str>) -> Option<Fate> {
+        self.history.fate(&self.folders[name].1, part).filter(|_| self.has_mirrors())
+    }
+
+    #[track_caller]
+    fn assert_have_met(&self, fate: Option<Fate>, lost: &BTreeSet<String>) {
+        let newest = self.history.newest();
+        let has_met =
+            |path| fate.is_none_or(|it| newest.contains_key(path) != (it == Fate::AreDeleted));
+        assert!(lost.iter().all(has_met), "the table has {fate:?} for {lost:?}");
     }
 
     /// The lost files that a main folder deletes even if it was emptied, as no mirror or other folder has them.
@@ -155,8 +174,9 @@ impl Project<'_> {
     /// It has published all or nothing. The owner does not find out which, and works on.
     fn share_and_kill(&mut self, name: &'static str, part: Option<&str>) {
         let (asked, owner) = (Asked { part, allows_revert: false }, self.folders[name].0);
-        let must_go = self.must_go(name, part);
-        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go);
+        let (must_go, fate) = (self.must_go(name, part), self.fate(name, part));
+        let lost = self.history.lost(&self.folders[name].1, part);
+        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go, fate);
         let line = self.share_line(name, asked);
         let mut command = self.cluster.device(owner).command(&line);
         let mut run = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
@@ -174,6 +194,7 @@ impl Project<'_> {
             self.history.on_cut_short(folder, part);
         }
         self.sources.on_shared(name, folder, part, &now, is_published);
+        self.assert_have_met(fate.filter(|_| is_published), &lost);
         if self.has_mirrors() {
             eventually("the mirrors are complete", || {
                 let mirrors = self.cluster.admin().json("mirror list reel");

@@ -1,7 +1,11 @@
 //! What `share` may do with each path of a folder, judged by what that folder has seen of the path.
 //! It knows nothing of dates or the names of folders, as neither may matter.
 
+mod scratch;
+
 use std::collections::{BTreeMap, BTreeSet};
+
+pub use self::scratch::Fate;
 
 /// Each file's take. No two saves make the same one.
 pub type Files = BTreeMap<String, usize>;
@@ -28,10 +32,16 @@ pub struct Folder {
     was_whole: bool,
     /// The same, by a run that was not killed, so that its record says so.
     pub is_main: bool,
+    /// Whether a whole `share` of it was ever begun.
+    may_be_main: bool,
+    /// Whether a `share` of some part may have found it emptied, and noted that for the other parts.
+    may_be_reset: bool,
+    /// The files that `get` has written in the place of earlier ones.
+    refetched: BTreeSet<String>,
     /// The files that were written again with the same bytes since they were shared.
     pub rewritten: BTreeSet<String>,
-    /// Whether an earlier `share` may have left a lost file in doubt.
-    pub may_have_doubts: bool,
+    /// The lost takes that a `share` may have left in doubt.
+    doubts: BTreeSet<(String, usize)>,
     /// Whether its next `share` may take the newest version for its record.
     may_be_rebuilt: bool,
     /// What it had seen of the files that it has lost, until it is shared whole and the share lacks them too.
@@ -100,11 +110,7 @@ impl History {
 
     /// Whether the folder has lost a file in `part` that the share still has as the folder saw it.
     pub fn has_lost(&self, folder: &Folder, part: &str) -> bool {
-        self.states.iter().any(|(path, states)| {
-            let is_current = folder.seen(path) == [states.len() - 1].into();
-            let is_lost = self.last(path).is_some() && folder.state(path).is_none();
-            covers(Some(part), path) && is_current && is_lost
-        })
+        !self.lost(folder, Some(part)).is_empty()
     }
 
     /// Whether the folder surely has a record of some file.
@@ -169,22 +175,34 @@ impl History {
 
     /// Call it before a `share`. A folder that may have been emptied for another task, as may any job's
     /// with new work, can count as never having had the files that it has lost, except those in `must_go`.
-    pub fn on_asked(&self, folder: &mut Folder, part: Option<&str>, must_go: &BTreeSet<String>) {
+    /// A known `fate` leaves less open.
+    pub fn on_asked(
+        &self,
+        folder: &mut Folder,
+        part: Option<&str>,
+        must_go: &BTreeSet<String>,
+        fate: Option<Fate>,
+    ) {
         let is_new = |(path, take): (&String, &usize)| {
-            let state = |at: usize| self.states.get(path).and_then(|all| all[at]);
-            covers(part, path)
-                && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
+            covers(part, path) && self.may_have_had(folder, path) != [Some(*take)].into()
         };
         let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
-        if is_next_task || self.may_be_emptied(folder, must_go) {
-            folder.may_have_doubts |= folder.may_be_rebuilt;
-            let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
-            for (_, seen) in
-                folder.seen.iter_mut().filter(|it| is_lost(it.0) && !must_go.contains(it.0))
-            {
-                seen.insert(0);
-                folder.may_have_doubts = true;
+        let may_be_emptied = self.may_be_emptied(folder, must_go);
+        folder.may_be_main |= part.is_none();
+        folder.may_be_reset |= part.is_some() && (may_be_emptied || !folder.refetched.is_empty());
+        if fate == Some(Fate::AreDeleted) || !(is_next_task || may_be_emptied || fate.is_some()) {
+            return;
+        }
+        for path in self.states.keys().filter(|it| covers(part, it) && !must_go.contains(*it)) {
+            if folder.state(path).is_some() {
+                continue;
             }
+            if fate != Some(Fate::Stay) {
+                let rebuilt = self.last(path).filter(|_| folder.may_be_rebuilt);
+                let takes = self.may_have_had(folder, path).into_iter().chain([rebuilt]).flatten();
+                folder.doubts.extend(takes.map(|take| (path.clone(), take)));
+            }
+            folder.seen.entry(path.clone()).and_modify(|seen| seen.extend([0]));
         }
     }
 
@@ -241,6 +259,7 @@ impl History {
             }
             if covers(asked.part, &path) && own == after {
                 folder.rewritten.remove(&path);
+                folder.refetched.remove(&path);
                 let is_put_back = |seen: &usize| seen + 1 < states.len() && states[*seen] == own;
                 if folder.seen(&path).iter().any(is_put_back) {
                     folder.put_back.extend(own.map(|take| (path.clone(), take)));
@@ -336,6 +355,7 @@ impl History {
             assert!(after == before || is_newest, "`get` made `{path}` {after:?}");
             if is_newest {
                 let had_it = folder.seen(path).iter().any(|it| self.states[path][*it].is_some());
+                folder.refetched.extend((had_it && after != before).then(|| path.clone()));
                 let is_deleted_on_both_sides = before.is_none() && after.is_none() && had_it;
                 self.see(folder, path, is_whole && !is_deleted_on_both_sides);
             }
