@@ -16,7 +16,7 @@ The tree's names are hard links to the store, which has one file for each conten
 
 ## Fix
 
-None was built. A copy for each further name would mend it. But a share with many equal frames would then take many times the room that its mirror reserved, and a full mirror confirms nothing. `cp -r` and `get` make separate files.
+A copy for each further name was built, and taken back. It passed this bug's script. But a mirror of 100 equal frames of 1 MiB grew from 2 MiB to 101. Such a share could fill its mirror, and a full mirror confirms nothing. `cp -r` and `get` make separate files.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `rm -rf` of a watched folder can fail
 
-Area: watching. State: open.
+Area: watching. State: fixed.
 
 ## Found by
 
@@ -18,10 +18,12 @@ Area: watching. State: open.
 
 A watch whose record has gone makes no new one for a version that only deletes. It has the record in memory, and writes it with the next new work. `rm` can still meet a write in the instant between listing and deleting the record's own folder.
 
-That fix is incomplete. A watch that sees the record go before any file does writes it again: with a pause of 1 s there, 4 of 4 runs failed. By reading, `is_going` in `proposal/concluding.rs` needs at least one change. Dropping that condition was not tried. It would leave a folder with no record after `git clean -x`, until its next new work.
+That first fix needed at least one deletion, so a round with no change still wrote the record. Now such a round writes none either, unless a file was written again, as by a rebuild with the same bytes.
+
+The fear was that this would leave a folder with no record after `git clean -x`. It does, until the next new work, but so did an idle watch before: it had made none after 6 s.
 
 ## Test
 
 `a_watch_makes_no_new_record_in_a_folder_that_is_being_deleted` in `crates/content/tests/content/publishing.rs`. Before the fix, a loop around the real `rm -rf` failed after 35 rebuilds, at `.countdown/show`. That loop was not run again.
 
-`scripts/known-bugs/assorted/rm-fails-beside-watch.py` is expected to fail.
+The test's round with no change failed without the second fix. Two scripts that delete a watched folder in the steps of `rm -rf` failed in 6 of 12 runs before it, and in none of 12 after.

@@ -16,7 +16,11 @@ Rot is known by other bytes under the same stamp. A `chmod` or a rename changes 
 
 ## Fix
 
-[The first fix](rot-published-as-edit.md) covers an unchanged stamp. The rest has the same inode, size and date, a later time of change, and other bytes. So has an edit in place that keeps its date, as by `cp -p` of a reproducible build. No fact tells them apart, and calling both damage would leave such edits unpublished with exit 0. A note of the stamp under which a read met the damage would mend the case where a read comes first. That was not built.
+[The first fix](rot-published-as-edit.md) covers an unchanged stamp. The rest has the same inode, size and date, a later time of change, and other bytes. So has an edit in place that keeps its date, as by `cp -p` of a reproducible build. No fact tells them apart.
+
+Calling both damage was built, and taken back. It passed this bug's script. But a file that was edited in place, with its size and date kept, was then called damaged: `share` exited with 0, and a read of it exited with 7.
+
+A note of the stamp under which a read met the damage would mend the case where a read comes first. That was not built.
 
 ## Test
 

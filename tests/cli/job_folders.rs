@@ -188,6 +188,23 @@ fn a_jobs_watch_leaves_deletions_to_a_plain_share_however_slowly_its_folder_is_e
 }
 
 #[test]
+fn a_jobs_watch_takes_no_lost_frame_for_a_rename_of_an_equal_one() {
+    for (change, lost) in [("rm 1", "1"), ("mv 2 4; rm 1 3", "3")] {
+        let cluster = with_a_scratch_folder();
+        shell(&cluster, "cd job/sh; echo black | tee 1 2 3");
+        cluster.admin().ok(&share("job --path sh --wait"));
+        let mut watch = cluster.admin().command(&share("job --path sh --watch"));
+        let _watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
+        shell(&cluster, &format!("cd job/sh; {change}"));
+        let told = eventually("it is named", || {
+            let told = fs::read_to_string(cluster.path("told")).unwrap();
+            told.contains(&format!("`sh/{lost}`")).then_some(told)
+        });
+        assert!(names(&cluster, "sh").contains(lost), "{change}: {told}");
+    }
+}
+
+#[test]
 fn a_jobs_watch_publishes_a_deletion_if_there_is_no_mirror() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("plate", 9)]);
@@ -224,6 +241,23 @@ fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_t
         admin.ok(&format!("{line} --delete-unseen"));
         assert_eq!(names(&cluster, "sh"), "5 6 scene");
     }
+}
+
+#[test]
+fn a_backup_with_no_record_deletes_no_later_work_and_a_synced_deletion_is_asked_about() {
+    let cluster = with_a_scratch_folder();
+    let (admin, copy) = (cluster.admin(), "rsync -a --delete --exclude=.countdown reel/ copy");
+    shell(&cluster, &format!("{copy}; echo later > reel/later"));
+    admin.ok(&share("reel --wait"));
+    shell(&cluster, "rsync -a --delete copy/ reel");
+    assert!(admin.refused(2, &share("reel")).contains("`later`"));
+    assert_eq!(newest(&cluster, "later"), "later");
+
+    shell(&cluster, "echo later > copy/later; rm copy/1; rsync -a --delete -@-1 copy/ reel");
+    assert!(admin.refused(2, &share("reel")).contains("`1`"));
+    assert_eq!(names(&cluster, ""), "1 2 3 4 5 6 later");
+    admin.ok(&share("reel --allow-shrink"));
+    assert_eq!(names(&cluster, ""), "2 3 4 5 6 later");
 }
 
 #[test]

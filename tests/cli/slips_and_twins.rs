@@ -77,6 +77,31 @@ fn in_a_jobs_folder_that_adds_files() {
             "one of many equal marks stays",
             "2 3 0.done-mark 1.done-mark 2.done-mark 3.done-mark",
             "rm [1-3]*; w 4",
+            Asks,
+        ),
+        (
+            "copies go beside a new frame",
+            "; for it in a b c d; do cp 1 $it; done",
+            "rm 1 a b c; w 2",
+            Asks,
+        ),
+        (
+            "copies go beside a retake",
+            "log; for it in a b c d; do cp 1 $it; done",
+            "rm 1 a b c; e log",
+            Asks,
+        ),
+        (
+            "copies go, and the last is renamed",
+            "; for it in a b c; do cp 1 $it; done",
+            "rm 1 a b; mv c d; w 2",
+            Asks,
+        ),
+        ("each task has its marks", "2 1.done-mark 2.done-mark", "rm *; w 3 3.done-mark", Stays),
+        (
+            "a mark stays, and more frames go",
+            "2 3 4 0.done-mark 1.done-mark 2.done-mark",
+            "rm [1-4]*; w 5",
             Stays,
         ),
         ("a scene stays", "2 scene", "rm 1 2; w 3", Stays),
@@ -90,7 +115,7 @@ fn in_a_jobs_folder_that_adds_files() {
         ("a lone frame beside a texture", "sky_4k", "rm 1; w 2", Asks),
         ("a lone black frame follows another", "scene", "cp 1 2; rm 1", Asks),
         ("a deletion beside a new frame", "f.1.exr f.2.exr", "rm 1; w f.3.exr", Asks),
-        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Stays),
+        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Asks),
         ("a rename beside a new frame", "2", "mv 1 3; w 4", Goes),
     ];
     play(" --path sh", " --path sh", &stories);
@@ -177,6 +202,23 @@ fn a_job_may_put_a_link_in_the_place_of_its_folder() {
         shell(&cluster, &format!("{VERBS}\ncd reel; {change}"));
         cluster.admin().ok(line);
     }
+}
+
+#[test]
+fn a_link_replaces_most_of_a_jobs_files_if_the_refusals_advice_is_followed() {
+    let cluster = shared_with(" --path a --path b");
+    let (admin, line) = (cluster.admin(), "share reel --name reel --path a");
+    shell(
+        &cluster,
+        &format!("{VERBS}\ncd reel/a; w latest/3 latest/4 latest/5 ../b/plate-with-a-long-name"),
+    );
+    admin.ok(&format!("{line} --path b --wait"));
+    shell(&cluster, &format!("{VERBS}\ncd reel/a; rm -r latest; w v2/6; ln -s v2 latest"));
+    assert!(admin.refused(2, line).contains("--allow-revert with a --path"));
+    admin.refused(2, &format!("{line}/latest --allow-revert --keep-deleted"));
+    admin.ok(&format!("{line}/latest --allow-revert"));
+    admin.ok(line);
+    assert_eq!(cluster.agent(1).ok(&format!("cat {} a/latest/6", cluster.grant(9))), "v2/6");
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub(crate) struct Tally {
     edited: usize,
     /// The files whose name and bytes have both gone.
     lost: usize,
+    /// Those of them that were further copies of a file that is untouched, or only renamed.
+    lost_copies: usize,
     /// Whether a name has gone, and whether one has come, by anything but a rename.
     has_deletion: bool,
     pub has_addition: bool,
@@ -92,6 +94,9 @@ impl Tally {
             let content = State::content(it.folder).filter(|content| gone.contains(content));
             content.filter(|_| it.folder == it.base() && is_untouched(path))
         }));
+        let untouched = HashSet::<_>::from_iter(within.iter().filter_map(|(path, it)| {
+            State::content(it.base()).filter(|content| gone.contains(content) && is_untouched(path))
+        }));
         within.sort_by_cached_key(|(path, it)| Reverse(it.is_gone().then(|| is_untouched(path))));
         let (mut tally, mut new_names, mut renames) = (Self::default(), 0, 0);
         for (path, sides) in within {
@@ -107,7 +112,9 @@ impl Tally {
             let is_duplicate = is_gone && !is_same && duplicated.remove(&content);
             tally.same += usize::from(is_same || is_duplicate);
             tally.edited += usize::from(!is_same && !sides.is_gone());
-            tally.lost += usize::from(!is_same && is_gone && !is_duplicate);
+            let is_lost = !is_same && is_gone && !is_duplicate;
+            tally.lost += usize::from(is_lost);
+            tally.lost_copies += usize::from(is_lost && untouched.contains(&content));
             if is_gone && is_same && is_untouched(path) {
                 renames += 1;
             } else {
@@ -127,11 +134,17 @@ impl Losses {
     /// For one `--path`, which has this `tally`. A count can spare a file, but never deletes one.
     pub fn fate(self, tally: Tally, deletions: &Deletions) -> Fate {
         let Self { is_a_jobs, is_whole, was_reset, has_untouched_file, has_lost_most } = self;
-        let is_next_task =
+        let may_be_next_task =
             is_a_jobs && !is_whole && tally.has_new_bytes && tally.excess_of_lost(true) > 0;
+        // Equal marks that went with their frames look just like copies that were tidied away.
+        let is_next_task =
+            may_be_next_task && tally.lost - tally.lost_copies > tally.same + tally.lost_copies;
         let is_emptied = has_lost_most && !has_untouched_file;
-        let may_be_a_slip =
-            was_reset || has_lost_most || !has_untouched_file || (is_a_jobs && tally.has_addition);
+        let may_be_a_slip = may_be_next_task
+            || was_reset
+            || has_lost_most
+            || !has_untouched_file
+            || (is_a_jobs && tally.has_addition);
         if is_next_task || *deletions == Deletions::Kept {
             Fate::Kept
         } else if deletions.are_trusted() || !tally.has_deletion || !may_be_a_slip {
@@ -176,12 +189,22 @@ pub(crate) fn put_off(
     paths: &mut HashMap<SharePath, Sides>,
     is_due: impl Fn(&SharePath) -> bool,
 ) -> BTreeSet<SharePath> {
-    let has = HashSet::<_>::from_iter(paths.values().filter_map(|it| State::content(it.folder)));
+    // Bytes were only renamed if as many names have got them as have lost them.
+    let mut missing = HashMap::<_, isize>::new();
+    for sides in paths.values() {
+        if let Some(content) = State::content(sides.base()).filter(|_| sides.is_lost()) {
+            *missing.entry(content).or_default() += 1;
+        }
+        if let Some(content) = State::content(sides.folder).filter(|_| sides.folder != sides.base())
+        {
+            *missing.entry(content).or_default() -= 1;
+        }
+    }
     let mut put_off = BTreeSet::new();
     for (path, sides) in paths.iter().filter(|it| it.1.is_lost() && !is_due(it.0)) {
         let way = successors(Some(path.clone()), SharePath::parent);
         let way = Vec::from_iter(way.filter_map(|it| paths.get_key_value(&it)));
-        if State::content(sides.base()).is_some_and(|content| !has.contains(&content))
+        if State::content(sides.base()).is_some_and(|content| missing[&content] > 0)
             && way.iter().all(|(_, it)| State::content(it.folder).is_none())
         {
             put_off.extend(way.iter().filter(|it| it.1.is_lost()).map(|it| it.0.clone()));
