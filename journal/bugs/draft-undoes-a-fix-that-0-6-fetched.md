@@ -18,7 +18,7 @@ The check in `proposal/withdrawn.rs` needs `Standing::Fetched`, and every row of
 
 ## Fix
 
-None yet. The changelog could ask for that `get --delete` in each owner's copy.
+None was built. In a folder that release 0.6 both fetched and shared, no row says which of the two wrote it. Taking every row for fetched would refuse a sole owner's own drafts, which the manual allows. Only a folder that was never shared could be told apart. Run `get --delete` once in each owner's copy after the upgrade.
 
 ## Test
 

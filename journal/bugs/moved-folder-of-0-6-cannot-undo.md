@@ -18,7 +18,7 @@ A record of release 0.6 has no `identity`, so `is_a_copy` goes by the path and t
 
 ## Fix
 
-None yet.
+None was built. Without that identity, a moved folder has the same record as a copy on another machine, which `rsync -r` with no `--delete` has left with a withdrawn file. Taking both for moves, as release 0.6 did, would publish that file again. `--allow-revert --path FILE` lets the file through.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A folder that release 0.6 shared again after an `unshare` brings back a withdrawn file
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ Release 0.6 gave every row the number of a version that the folder never saw. Th
 
 ## Fix
 
-None yet. A row's number could be held to that of the record's last version when a record of release 0.6 is first read.
+No row can truly have a file from the very version that replaced or deleted it. So a lapsed file with such a row counts as unseen, and is refused. The record is not rewritten.
+
+Lowering the rows' numbers when the record is first read was the first idea. It needs the number of a version that equals the record, which a folder that is behind no longer has.
 
 ## Test
 
-`scripts/known-bugs/operator/upgraded-folder-returns-a-withdrawn-file.py` is expected to fail. It is skipped unless `OLD_PROGRAM` names release 0.6.
+`a_lapsed_file_was_never_seen_in_the_version_that_withdrew_it` in `crates/content/src/base/traces.rs`. The tester's script, on release 0.6's own record, failed before the fix and passed 3 of 3 after it. The second `unshare` was not played.

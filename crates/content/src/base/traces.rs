@@ -66,7 +66,12 @@ impl Change {
     fn has_seen(&self, replacement: &Replacement) -> bool {
         // `rsync` without `--delete` brings another owner's record, and leaves the files that it lacks.
         let may_be_left_over = !replacement.is_own && !self.is_a_deletion() && !self.is_resumed;
-        self.seen_in >= replacement.number && !may_be_left_over
+        // A row cannot have a file from the version that took it away. Release 0.6 wrote such rows after an
+        // `unshare`, with a number that then went to another folder's version.
+        let is_misnumbered = self.is_resumed
+            && self.seen_in == replacement.number
+            && trace(&self.path, self.from, self.to) == Some(replacement.trace);
+        self.seen_in >= replacement.number && !may_be_left_over && !is_misnumbered
     }
 }
 
@@ -81,4 +86,33 @@ fn trace(path: &SharePath, from: Option<State>, to: Option<State>) -> Option<u64
     let State::Leaf(content) = to.or(from)? else { return None };
     let bytes = [&content, &[u8::from(to.is_some())][..], path.as_str().as_bytes()].concat();
     Some(u64::from_le_bytes(short(blake3::hash(&bytes))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lapsed_file_was_never_seen_in_the_version_that_withdrew_it() {
+        let (path, file, other_mode) =
+            ("bid".parse::<SharePath>().unwrap(), State::Leaf([1; 16]), State::Leaf([2; 16]));
+        for (withdrawn, seen_in, is_refused) in
+            [(file, 1, true), (file, 2, true), (file, 3, false), (other_mode, 2, false)]
+        {
+            let change = Change {
+                path: path.clone(),
+                from: None,
+                to: Some(file),
+                seen_in,
+                other_mode: Some(other_mode),
+                former_trace: None,
+                is_resumed: true,
+                is_forced: false,
+            };
+            let trace = trace_of(&path, withdrawn).unwrap();
+            let merge = Merge { changes: vec![change], ..Merge::default() };
+            let undone = merge.undoing(&[Replacement { trace, number: 2, is_own: false }]);
+            assert_eq!(!undone.is_empty(), is_refused, "{withdrawn:?} at {seen_in}");
+        }
+    }
 }

@@ -252,7 +252,14 @@ impl Project<'_> {
         let ran = self.cluster.device(device).run(&line);
         eprintln!("sees {device} run `{line}`: exit {}", ran.code);
         let is_served = self.has_mirrors() || newest.keys().all(|path| self.sources.serves(path));
-        let is_excused = (ran.code == 2 && option == " --delete") || (ran.code > 5 && !is_served);
+        // A holder does not learn its version's number, so a file that the folder has shared may be later.
+        let may_be_later = |(path, take): (&String, &usize)| {
+            newest.get(path) != Some(take)
+                && ran.stderr.contains(&format!("`{path}` was published from"))
+        };
+        let spares_work = device != owner && self.folders[name].1.files.iter().any(may_be_later);
+        let is_excused = (ran.code == 2 && (option == " --delete" || spares_work))
+            || (ran.code > 5 && !is_served);
         assert!(ran.code == 0 || is_excused, "{ran:?}");
         self.cluster.admin().ok(&format!("revoke {cap}"));
 
