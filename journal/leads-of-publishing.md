@@ -24,3 +24,15 @@ The 82 scripts for publishing and for doubtful limits were run again. 73 passed.
 | `lease-refuses-hasty-writer` | The kernel refuses a nonblocking open while `share` holds its lease | [lease-refuses-hasty-writer](bugs/lease-refuses-hasty-writer.md) |
 | `mapped-file-published-half` | On overlayfs no probe sees another container's mapping | [overlay-publishes-mapped-file](bugs/overlay-publishes-mapped-file.md) |
 | `offer-lost-with-its-mirror` | Every device that was sent the manifest is off | [r13-offer-lost-with-its-mirror](bugs/r13-offer-lost-with-its-mirror.md) |
+
+## Further seeds of the random tests
+
+The stricter oracles found no fault. Seeds beyond the two that CI plays failed five times, each on a demand that the tests made before:
+
+| Test and seeds played | Failure | Result |
+|---|---|---|
+| `folders`, 0 to 11 | Seeds 7 and 9: a holder's `get --replace` leaves a file that the folder has published, and exits with 2 | The manual says so. A kill's timing could lead any seed there, so the oracle now allows it for just such a file |
+| The same | Seed 10, 2 of 2: after a second restore from one backup, `share` refuses a file that an owner had deleted and put back | Not traced. The numbers of two lost histories may be compared. Nothing is published, and the error names `--allow-revert` |
+| `promises`, 0 to 5 | Seed 2: the copy renames an excluded file, and the main folder may not bring back the old name | No bug by the manual, from reading the log. The oracle does not know it |
+| The same | Seed 3: a task writes the same bytes again where the main folder's `--delete-unseen` had deleted them | The same |
+| `owners` with a job, 0 to 7, and the jobs' table, 0 to 25 | None | |
