@@ -1,6 +1,6 @@
 # Eased tests, stated limits and the core's last leads
 
-This continues [the first account of eased tests](limits-put-back.md), with the same numbers.
+This continues [the first account of eased tests](limits-put-back.md), with the same numbers. [A later entry](tests-that-stay-eased.md) has the last word on E5, E7, E19 and E31.
 
 ## Tests
 
