@@ -43,6 +43,7 @@ mod portal;
 mod pruning;
 mod publishing;
 mod random_show;
+mod ranks;
 mod receipts;
 mod relays;
 mod render_jobs;

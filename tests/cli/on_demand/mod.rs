@@ -160,13 +160,12 @@ fn get_the_mount_and_the_gateway_read_through_a_mirror() {
     holds(3);
 }
 
-/// What the publisher sends depends on whether a mirror stalls, so testing/sim/src/publishers.rs
-/// counts that, on a simulated clock.
-#[test]
-fn a_crowd_reads_a_file_that_only_the_publisher_has_through_many_mirrors() {
+const CROWDS_PLATE: usize = 12 * MIB;
+
+/// Twelve readers at once read the plate, through four new mirrors.
+fn read_in_a_crowd(cluster: &Cluster) {
     const MIRRORS: [&str; 4] = ["peer-1", "peer-2", "peer-3", "peer-4"];
-    let (cluster, plate) = (Cluster::with(4, 1), noise("plate", 12 * MIB));
-    cluster.share(&[("plate", plate.len())]);
+    let plate = noise("plate", CROWDS_PLATE);
     cluster.admin().ok(&format!("mirror add reel --to {} --on-demand", MIRRORS.join(",")));
     // Capabilities lean toward different mirrors.
     let caps = Vec::from_iter((0..12).map(|_| cluster.grant(100)));
@@ -179,5 +178,25 @@ fn a_crowd_reads_a_file_that_only_the_publisher_has_through_many_mirrors() {
             });
         }
     });
-    assert!(MIRRORS.iter().filter(|it| cache_of(&cluster, it)["bytes"] != 0).count() > 1);
+    assert!(MIRRORS.iter().filter(|it| cache_of(cluster, it)["bytes"] != 0).count() > 1);
+}
+
+/// What the publisher sends depends on whether a mirror stalls, so testing/sim/src/publishers.rs
+/// counts that, on a simulated clock.
+#[test]
+fn a_crowd_reads_a_file_that_only_the_publisher_has_through_many_mirrors() {
+    let cluster = Cluster::with(4, 1);
+    cluster.share(&[("plate", CROWDS_PLATE)]);
+    read_in_a_crowd(&cluster);
+}
+
+#[test]
+#[ignore = "it holds only while no mirror waits half a second for a core"]
+fn the_publisher_sends_a_crowds_file_about_once() {
+    let cluster = Cluster::with(4, 1);
+    cluster.share(&[("plate", CROWDS_PLATE)]);
+    let publisher = Counted::restart(&cluster, "admin");
+    read_in_a_crowd(&cluster);
+    let sent = publisher.bytes_sent();
+    assert!(sent < CROWDS_PLATE * 3 / 2, "{sent}");
 }
