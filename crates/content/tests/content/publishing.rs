@@ -784,6 +784,21 @@ fn work_of_release_0_5_that_a_restore_has_lost_is_not_called_outdated() {
 }
 
 #[test]
+fn after_a_restore_by_release_0_6_no_folder_counts_as_later_by_its_number() {
+    let mut show = Show::of("cut=1 plate=1");
+    let backup = show.ledger.clone();
+    show.copy("main", "other");
+    for edit in ["plate=2", "plate=3", "plate=4"] {
+        show.work(BOB, "other", edit).unwrap();
+    }
+    show.restore(backup);
+    show.work(ANN, "main", "cut=final").unwrap();
+    show.restore(show.ledger.clone());
+    show.ledger.ancestors.clear();
+    assert_eq!(show.share(BOB, "other").unwrap_err(), "cut plate");
+}
+
+#[test]
 fn the_first_share_after_a_restore_is_safe_to_repeat() {
     for words in ["main", "main more"] {
         let mut show = Show::of("cut=1 plate=1");
