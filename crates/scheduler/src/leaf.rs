@@ -117,10 +117,18 @@ impl Leaf {
     }
 
     /// Whether every peer at which it has reads has last said that the window is on other peers.
-    pub fn is_window_held(&self) -> bool {
+    /// Just after one has said so, a peer that has neither served nor refused lately counts as agreeing.
+    pub fn is_window_held(&self, now: Instant) -> bool {
+        let is_recent = |at: Instant| now < at + MAX_STALL;
+        let said_at = |it: &Lane| match it.refusal {
+            Some((at, Refusal::WindowHeld(_))) => Some(at),
+            _ => None,
+        };
+        let was_just_said = self.lanes.iter().filter_map(said_at).any(is_recent);
+        let is_quiet = |it: &Lane| it.refusal.is_none() && !it.progress_at.is_some_and(is_recent);
         let mut used = self.lanes.iter().filter(|it| it.reads() > 0).peekable();
         used.peek().is_some()
-            && used.all(|it| matches!(it.refusal, Some((_, Refusal::WindowHeld(_)))))
+            && used.all(|it| said_at(it).is_some() || was_just_said && is_quiet(it))
     }
 
     pub fn is_busy(&self) -> bool {
@@ -236,5 +244,22 @@ impl Growth {
 
     fn current_run(&self, now: Instant) -> Option<(Instant, Instant)> {
         self.run.filter(|(_, last)| now < *last + MAX_QUEUED / 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_has_not_answered_yet_does_not_outweigh_word_of_a_held_window() {
+        let (said, mut leaf) = (Instant::now(), Leaf::default());
+        leaf.lane_mut(PeerId(0)).refusal = Some((said, Refusal::WindowHeld(Vec::new())));
+        leaf.lane_mut(PeerId(1)).open[0] = 1;
+        assert!(leaf.is_window_held(said + TICK));
+        assert!(!leaf.is_window_held(said + MAX_STALL), "that word is old");
+
+        leaf.lane_mut(PeerId(1)).progress_at = Some(said);
+        assert!(!leaf.is_window_held(said + TICK), "the window is at this peer");
     }
 }

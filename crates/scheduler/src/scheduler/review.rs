@@ -7,7 +7,7 @@ use countdown_model::{CapId, RoundTrip};
 
 use super::Scheduler;
 use crate::choice::Choice;
-use crate::leaf::{Lane, Leaf};
+use crate::leaf::Lane;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Output;
 use crate::progress::{Attempt, Homes, Place};
@@ -280,7 +280,7 @@ impl<R: Clone> Scheduler<R> {
         // A backlog earns time because its turn will come. That is no longer so once the window is held elsewhere.
         let is_in_vain = read.wanted.manner == Manner::Prompt
             && now >= read.first_deadline
-            && self.leaves.get(&read.wanted.leaf).is_some_and(Leaf::is_window_held);
+            && self.leaves.get(&read.wanted.leaf).is_some_and(|it| it.is_window_held(now));
         match read.place {
             Place::Judged => None,
             _ if now >= read.wanted.deadline || is_in_vain => Some(Event::Expired),
