@@ -1,0 +1,25 @@
+# After a restore by release 0.6 and an upgrade, the only owner's later folder is refused
+
+Area: restore. State: open.
+
+## Found by
+
+An independent tester of the fixes to links, restores and grantors.
+
+## How it showed
+
+Release 0.6 restores a group, which is upgraded before a share is shared again. The only owner's folder is later than the backup, but `share` exits with 2 and says that it would undo changes. Add `--allow-revert`.
+
+docs/publishing.md says that such a folder goes on "as if there had been no restore". The error's first advice is to fetch the older files. Release 0.6 and the build before 30f45cc4 pass. [That fix](group-restored-by-0-6-compares-bare-numbers.md) records the cost, but the manual and the changelog do not.
+
+## Cause
+
+`folders_version` needs the group that was backed up, and release 0.6 recorded none.
+
+## Fix
+
+None yet. The home's library has the backup's root among the versions that this folder published. That could stand in for the group.
+
+## Test
+
+`scripts/known-bugs/operator/restore-by-0-6-refuses-a-later-folder.py` is expected to fail. It needs release 0.6 in `OLD_PROGRAM`.

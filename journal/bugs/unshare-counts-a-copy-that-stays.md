@@ -1,0 +1,25 @@
+# `unshare` says that it freed a copy in a store of another group
+
+Area: restore. State: open.
+
+## Found by
+
+An independent tester of the fixes to links, restores and grantors.
+
+## How it showed
+
+A mirror with a linked store has its home put back from a backup, and the group is restored. `unshare` exits with 0 and says that it freed "the copies on 1 mirror". All the files stay on that mirror's disk.
+
+The answer is wrong, and the appointment that named the trouble in `mirror list` has ended. `prune` exits with 6 in the same state. Release 0.6 and the build before 95e373cd delete the copy.
+
+## Cause
+
+`OwnNames::list` is empty for a store of another group, so the deletion finds nothing and succeeds. Since 95e373cd a real restore can leave a store in that state.
+
+## Fix
+
+None yet. The mirror could refuse to confirm the deletion, and name the record that is in the way.
+
+## Test
+
+`scripts/known-bugs/operator/unshare-counts-a-copy-that-stays.py` is expected to fail.
