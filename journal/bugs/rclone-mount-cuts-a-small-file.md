@@ -8,7 +8,7 @@ A case in the known issues that had no test.
 
 ## How it showed
 
-rclone mounts a following gateway, and lists a file. The file is replaced by a longer one, of under 128 MiB. Another rclone lists it again. A reader of the mount gets the new bytes, cut at the old size. That takes `--vfs-cache-mode full` in rclone 1.60. With no cache, the read fails.
+rclone mounts a following gateway, and lists a file. The file is replaced by a longer one, of under 128 MiB. A reader gets the new bytes, cut at the old size. That takes `--vfs-cache-mode full` in rclone 1.60. With no cache, the read fails.
 
 ## Cause
 
@@ -16,12 +16,10 @@ rclone asks for the whole file, gets it with its true length, and stops at the s
 
 ## Fix
 
-A gateway or portal now remembers the size that it last told rclone of each URL. It refuses rclone a range of a file that has another size, until the next HEAD. The mount always names a range, and a copy checks the size itself. That mended the first form of this bug, which needed no second listing.
+None. The request is that of a fresh download.
 
-Two rclones at one URL send the same requests, so the listing of one clears the refusal of the other. A portal's restart clears it too. The [stand-in for a refused file](rclone-skips-refused-files.md) is the same case, for a file of over 200 MiB.
-
-The fix costs a mount the old start of a file that has only been appended to. That read fails until the next listing.
+One attempt landed, and was taken back with [the stand-in for a refused file](rclone-skips-refused-files.md). A gateway or portal remembered the size that it had last told rclone of each URL, and refused a range of a file with another size until the next HEAD. The script passed. But two rclones at one URL send the same requests, so the listing of one cleared the refusal of the other, as did a portal's restart. It also refused a mount the old start of a file that had only been appended to.
 
 ## Test
 
-`rclone_is_refused_a_file_whose_size_it_has_wrong_until_it_lists_again` in `tests/cli/portal/rclone.rs` has the mended part. `scripts/known-bugs/assorted/rclone-mount-cuts-a-small-file.py` is expected to fail.
+`scripts/known-bugs/assorted/rclone-mount-cuts-a-small-file.py` is expected to fail.

@@ -4,7 +4,7 @@ Area: people. State: open.
 
 ## Found by
 
-The fix of [refused files](rclone-skips-refused-files.md), as its remainder.
+The attempt on [refused files](rclone-skips-refused-files.md).
 
 ## How it showed
 

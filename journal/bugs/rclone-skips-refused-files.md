@@ -1,6 +1,6 @@
 # `rclone copy` exits 0 without the files that a link refused
 
-Area: people. State: fixed.
+Area: people. State: open.
 
 ## Found by
 
@@ -18,16 +18,17 @@ rclone sends a HEAD for each name on a page, and drops the name if that fails. `
 
 ## Fix
 
-A gateway or portal redirects rclone's refused HEAD to a stand-in of 200 MiB. rclone keeps the name, and fails at the GET. That GET is refused until a HEAD has given the true size. A name that is missing still gets 404. `crates/gateway/src/rclone.rs` has the rule.
+None. The server can keep a name in rclone's listing only by giving it a size, and it does not know that of a refused file. A redirect of the refused HEAD to a stand-in was built, and the script passed.
 
 | Tried | Result |
 |---|---|
 | A stand-in with no size, on a mock server | The caching mount read each file as empty, with no error |
-| A stand-in of one byte | After a top-up the mount read one byte of a name with a colon. rclone spells such a URL in two ways, so the refusal of the GET missed it. That is mended too, and the mount fails by itself at a file that is shorter than its stand-in |
+| A stand-in of one byte | After a top-up the mount read one byte of a name with a colon. rclone spells such a URL in two ways, so the refusal of the GET missed it |
+| A stand-in of 200 MiB, whose GET was refused until the next HEAD | It landed, and was taken back. rclone [emptied good files](rclone-stand-in-empties-a-copy.md), and [stayed refused after a top-up](rclone-stays-refused-after-a-top-up.md) |
 | 200 in place of the redirect | By argument: rclone would take the top folder of a copy for a file |
 
-It costs a wrong size and date in `rclone lsl`, where the name used to be missing. The server cannot help a HEAD that [gets no answer at all](rclone-skips-files-of-a-stopped-portal.md).
+`rclone copy --http-no-head` sends no HEAD, and fails at a refused file.
 
 ## Test
 
-`rclone_fails_and_deletes_nothing_wherever_a_count_runs_out` in `tests/cli/portal/rclone.rs`.
+`scripts/known-bugs/clients/rclone-skips-refused-files.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A link that runs out makes rclone empty the files that it already has
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: no. It came with f77a083c.
 
 ## Fix
 
-None has been tried.
+The stand-in is deleted, as rclone acts on any size that is made up. So [its bug](rclone-skips-refused-files.md) is open again.
 
 ## Test
 
-`scripts/known-bugs/assorted/rclone-stand-in-empties-a-copy.py` is expected to fail.
+`a_count_that_runs_out_spoils_no_copy_of_rclones_and_a_top_up_ends_the_refusal` in `tests/cli/portal/rclone.rs`.

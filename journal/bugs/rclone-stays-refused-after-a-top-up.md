@@ -1,6 +1,6 @@
 # After a top-up, an rclone that sends no HEAD stays refused
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: no. It came with f77a083c.
 
 ## Fix
 
-None has been tried.
+A gateway or portal no longer remembers what it told rclone. So [a mount cuts a grown file](rclone-mount-cuts-a-small-file.md) again.
 
 ## Test
 
-`scripts/known-bugs/assorted/rclone-stays-refused-after-a-top-up.py` is expected to fail.
+`a_count_that_runs_out_spoils_no_copy_of_rclones_and_a_top_up_ends_the_refusal` in `tests/cli/portal/rclone.rs`.

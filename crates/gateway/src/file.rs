@@ -60,13 +60,12 @@ async fn reply_or_refusal(
     let capability = shared.blocks.capability();
     let follows = hash.is_none() && capability.follows().await?;
     let moves = follows && capability.version().is_none();
-    let (parts, sizes, permit) = (&shared.parts, &shared.sizes, &Arc::new(permit));
+    let (parts, permit) = (&shared.parts, &Arc::new(permit));
     let reads_on = frame.previous.as_ref().is_some_and(|previous| {
         shared.blocks.over(capability.fixed_now().into_owned()).has(previous, 0)
     });
     let (target, wanted, viewings) = (request.uri.path(), Wanted::of(request), &shared.viewings);
-    let file =
-        FileRequest { path, hash, request, target, wanted, follows, moves, parts, viewings, sizes };
+    let file = FileRequest { path, hash, request, target, wanted, follows, moves, parts, viewings };
     let asked = &Asked { file, frame, reads_on };
     if let Some(found) = hash.and_then(|hash| shared.opened.get(path, hash)) {
         shared.blocks.confirm().await?;

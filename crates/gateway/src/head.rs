@@ -13,7 +13,6 @@ use headers::{ETag, HeaderMapExt, IfMatch, IfRange, LastModified};
 
 use crate::parts::PartsRecord;
 use crate::range::Wanted;
-use crate::rclone::RcloneSizes;
 use crate::resuming::{History, Reader, Sent, may_have_changed};
 use crate::versions::VERSION;
 use crate::viewings::{self, Viewings};
@@ -37,7 +36,6 @@ pub struct FileRequest<'a> {
     pub moves: bool,
     pub parts: &'a PartsRecord,
     pub viewings: &'a Viewings,
-    pub sizes: &'a RcloneSizes,
 }
 
 /// How to answer it.
@@ -94,9 +92,6 @@ impl FileRequest<'_> {
 
     /// The answer, given that the path holds `entry`.
     pub async fn head(&self, capability: &Capability, entry: FileEntry) -> Result<Head, Refusal> {
-        if self.hash.is_none() {
-            self.sizes.check(self.request, self.path, entry.size)?;
-        }
         let headers = &self.request.headers;
         let tag = format!("\"{}\"", entry.hash);
         let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");

@@ -24,7 +24,6 @@ mod opened;
 mod parts;
 mod precondition;
 mod range;
-mod rclone;
 mod refusal;
 mod resuming;
 mod shared;
@@ -39,7 +38,6 @@ pub mod http {
     pub use crate::listing::{encode_name, refuse_folder_as_file};
     pub use crate::parts::PartsRecord;
     pub use crate::range::Wanted;
-    pub use crate::rclone::RcloneSizes;
     pub use crate::refusal::reply as refusal_reply;
     pub use crate::tools::is_rclone;
     pub use crate::viewings::Viewings;
@@ -66,6 +64,7 @@ use crate::opened::Opened;
 use crate::parts::PartsRecord;
 use crate::shared::Shared;
 use crate::versions::{Choice, Versions};
+use crate::viewings::Viewings;
 
 /// Each holds a socket and its buffers.
 const MAX_RESPONSES: usize = 1_024;
@@ -103,9 +102,9 @@ impl Gateway {
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
         let (players, opened, versions) = (Players::new(), Opened::new(), Versions::new());
         let parts = PartsRecord::new(blocks.capability().cache_dir().map(|it| it.join("parts")));
-        let (viewings, sizes) = Default::default();
+        let viewings = Viewings::default();
         let shared =
-            Shared { blocks, secret, responses, players, opened, parts, versions, viewings, sizes };
+            Shared { blocks, secret, responses, players, opened, parts, versions, viewings };
         Ok(Self { listener, base_url, shared, allows_other: false })
     }
 
@@ -154,8 +153,7 @@ async fn admit(shared: &Shared, caller: Caller, request: &Parts) -> Result<Respo
         return Ok((StatusCode::METHOD_NOT_ALLOWED, allow, refusal).into_response());
     }
     let choice = shared.versions.choice(&shared.blocks, request)?;
-    let reply = answer(shared, &choice, path, request);
-    let mut response = shared.sizes.answer(request, reply).await.unwrap_or_else(refusal::reply);
+    let mut response = answer(shared, &choice, path, request).await.unwrap_or_else(refusal::reply);
     choice.tell(response.headers_mut());
     Ok(response)
 }

@@ -8,7 +8,6 @@ use tokio::sync::Semaphore;
 use crate::frames::Players;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
-use crate::rclone::RcloneSizes;
 use crate::versions::Versions;
 use crate::viewings::Viewings;
 
@@ -22,5 +21,4 @@ pub(crate) struct Shared {
     pub(crate) parts: PartsRecord,
     pub(crate) versions: Versions,
     pub(crate) viewings: Viewings,
-    pub(crate) sizes: RcloneSizes,
 }

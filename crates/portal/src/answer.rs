@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, Capability, FileOrPage, Kind, Reached};
 use countdown_gateway::http::{
-    FileRequest, Head, PartsRecord, RcloneSizes, Viewings, Wanted, confine, decode_path, is_rclone,
+    FileRequest, Head, PartsRecord, Viewings, Wanted, confine, decode_path, is_rclone,
     refuse_folder_as_file, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
@@ -34,7 +34,6 @@ pub struct Site {
     pub deliveries: Arc<Deliveries>,
     pub parts: PartsRecord,
     pub viewings: Viewings,
-    pub sizes: RcloneSizes,
     /// Tells this run of the portal from others, whose downloads it does not know.
     pub run: String,
 }
@@ -91,21 +90,16 @@ impl Site {
         let link = self.links.find(secret)?;
         let number = option(request, "download").and_then(|it| it.parse().ok());
         *download = number.map(|number| Arc::new(link.downloads.begin(number)));
-        self.sizes
-            .answer(request, self.answer(visit, request, (link, path), download.clone()))
-            .await
-    }
-
-    async fn answer(
-        &self,
-        visit: &Visit,
-        request: &Parts,
-        (link, path): (Arc<Link>, &str),
-        download: Option<Arc<Download>>,
-    ) -> Result<Response, Refusal> {
         let view = link.status.known().await?;
         visit.sit_down(&link, view.clone())?;
-        let asked = Asked { site: self, visit, request, link, path: decode_path(path)?, download };
+        let asked = Asked {
+            site: self,
+            visit,
+            request,
+            link,
+            path: decode_path(path)?,
+            download: download.clone(),
+        };
         if let Some(numbers) = asked.option("status") {
             return asked.status(numbers).await;
         }
@@ -170,18 +164,8 @@ impl Asked<'_> {
         let (wanted, parts, follows) = (Wanted::of(request), &site.parts, view.follows);
         let moves = follows && hash.is_none();
         let (target, viewings) = (site.url.below(request.uri.path()), &site.viewings);
-        let file = FileRequest {
-            path,
-            hash,
-            request,
-            target,
-            wanted,
-            follows,
-            moves,
-            parts,
-            viewings,
-            sizes: &site.sizes,
-        };
+        let file =
+            FileRequest { path, hash, request, target, wanted, follows, moves, parts, viewings };
         let first = first_block(&capability, &file).await?;
         let (real_path, entry) = match first {
             // The block has proven the entry.

@@ -90,7 +90,7 @@ impl Portal {
         let parts = open_parts(parts, &folder);
         let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
         let (viewings, run) = (Viewings::default(), rand::random::<u64>().to_string());
-        let site = Site { url, links, deliveries, parts, viewings, sizes: Default::default(), run };
+        let site = Site { url, links, deliveries, parts, viewings, run };
         Ok(Self { door, site: Arc::new(site), reporter, _lock })
     }
 

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """rclone mounts a following gateway, and lists a file. The file is replaced by a longer one, of
-under 128 MiB. Another rclone lists it again. A reader of the mount gets the new bytes, cut at the
-old size.
+under 128 MiB. A reader gets the new bytes, cut at the old size.
 
-Control: no other rclone lists it.
+Control: rclone lists the file only after the change.
 """
 
 from harness import *
@@ -17,10 +16,9 @@ def test(s: Studio) -> tuple[bool, str]:
     s.spawn(["rclone", "mount", *cache, "--http-url", url, ":http:", place], "rclone")
     s.mounts.append(place)
     need(until(20, lambda: os.path.ismount(place)), "no mount")
-    need((place / "cut").stat().st_size == 100, "no listing")
+    need(CONTROL or (place / "cut").stat().st_size == 100, "no listing")
     s.show({"cut": b"2" * 200})
     need(until(20, lambda: len(s.system("curl", "-fs", url + "cut")) == 200), "no new version")
-    need(CONTROL or s.system("rclone", "lsl", "--http-url", url, ":http:"), "no second listing")
     done = subprocess.run(["cat", place / "cut"], capture_output=True, timeout=50)
     is_right = done.returncode != 0 or done.stdout in (b"1" * 100, b"2" * 200)
     return is_right, f"exit {done.returncode} with {len(done.stdout)} bytes"

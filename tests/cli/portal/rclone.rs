@@ -1,8 +1,8 @@
 //! The real rclone makes a true copy, or fails.
 
-use super::{Portal, get};
+use super::Portal;
 use crate::common::{Cluster, eventually};
-use crate::living::{grant_following, publish};
+use crate::living::publish;
 use crate::true_copies::shell;
 
 #[test]
@@ -28,7 +28,7 @@ fn rclone_copies_folders_and_saves_none_as_a_file() {
     assert_eq!(sources.map(copy), expected);
 }
 
-/// What `rclone COMMAND` prints for the link or gateway at `url`, or `None` if it fails.
+/// What `rclone COMMAND` prints for the link at `url`, or `None` if it fails.
 fn rclone(cluster: &Cluster, url: &str, command: &str) -> Option<String> {
     let script = format!("rclone --retries 1 --http-url {url} {command} 2>log || echo failed");
     Some(shell(cluster, &script)).filter(|it| !it.ends_with("failed\n"))
@@ -45,52 +45,19 @@ fn rclone_lists_all_of_a_folder_that_has_several_pages() {
 }
 
 #[test]
-fn rclone_fails_and_deletes_nothing_wherever_a_count_runs_out() {
+fn a_count_that_runs_out_spoils_no_copy_of_rclones_and_a_top_up_ends_the_refusal() {
     let cluster = Cluster::new();
     cluster.share(&[("all/cut", 9), ("all/mix", 9), ("all/a note", 9)]);
-    publish(&cluster, "ln -s nothing all/dead; cp -r all ../out; rm ../out/dead");
+    publish(&cluster, "echo 1 > all/more; cp -r all ../out");
     let portal = Portal::start(&cluster);
-    for reads in [1, 2, 3, 4, 5, 99] {
-        let url = portal.link(&format!("--reads {reads}")).url;
-        let synced = rclone(&cluster, &url, "sync --ignore-times :http:all/ out");
-        assert_eq!(synced.is_some(), reads == 99, "{reads}");
-        assert_eq!(shell(&cluster, "diff -r -x dead reel/all out"), "");
-    }
-    let link = portal.link("--reads 1");
-    link.get("all/cut", &[]);
-    assert_eq!(rclone(&cluster, &link.url, "lsf :http:all"), None);
-}
+    let link = portal.link("--reads 2");
+    rclone(&cluster, &link.url, "copy --multi-thread-cutoff 64M :http:all/ out");
+    assert_eq!(shell(&cluster, "diff -r reel/all out"), "");
 
-#[test]
-fn rclone_is_refused_a_file_whose_size_it_has_wrong_until_it_lists_again() {
-    let cluster = Cluster::new();
-    cluster.share(&[("cut", 100), ("mix", 100)]);
-    let portal = Portal::start(&cluster);
-    let cap = grant_following(&cluster, "--reads 999");
-    let gateway = cluster.agent(1).start(&format!("gateway {cap}"));
-    let ask = |url: &str, options: &[&str]| {
-        get(&cluster, url, &[&["-A", "rclone/v1.60"], options].concat())
-    };
-    let (look, read_in_mount) = (["-IL"], ["-r", "0-134217727"]);
-
-    let link = portal.link("--reads 999 --follow");
-    let urls = [&link.url, &gateway.first_line].map(|it| format!("{it}cut"));
-    urls.iter().for_each(|url| assert_eq!(ask(url, &look).status, 200));
-    cluster.share(&[("cut", 200)]);
-    for url in &urls {
-        eventually("a copy gets the new file", || (ask(url, &[]).body.len() == 200).then_some(()));
-        assert_eq!(ask(url, &read_in_mount).status, 428);
-        ask(url, &look);
-        assert_eq!(ask(url, &read_in_mount).body.len(), 200);
-    }
-
-    let link = portal.link("--reads 1");
-    let url = format!("{}./mix", link.url);
-    link.get("cut", &[]);
-    assert_eq!(ask(&url, &look).status, 307);
+    let copy = || rclone(&cluster, &link.url, "copy --http-no-head :http:all/ new");
+    assert_eq!(copy(), None);
     cluster.admin().ok(&format!("top-up {} --reads 99", link.id));
-    eventually("the top-up arrives", || (link.get("mix", &[]).status == 200).then_some(()));
-    assert_eq!(ask(&url, &[]).status, 428);
-    ask(&url, &look);
-    assert_eq!(ask(&url, &[]).body.len(), 100);
+    eventually("the top-up arrives", || (link.get("all/mix", &[]).status == 200).then_some(()));
+    assert!(copy().is_some());
+    assert_eq!(shell(&cluster, "diff -r reel/all new"), "");
 }
