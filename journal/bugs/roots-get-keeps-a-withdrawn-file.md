@@ -1,6 +1,6 @@
 # Root's `get --delete --replace` keeps a withdrawn file that it wrote itself
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: no. It came with e0af0895.
 
 ## Fix
 
-None has been tried.
+The exception for `--replace` is deleted. Root gives a file away only if it can see that file's writers. Otherwise [the file becomes root's](roots-get-takes-a-users-file.md), as in release 0.6.
 
 ## Test
 
-`scripts/known-bugs/assorted/roots-get-keeps-a-withdrawn-file.py` is expected to fail.
+`roots_update_keeps_a_files_owner_unless_it_could_then_not_see_its_writers` in `tests/cli/copies/readers.rs`.

@@ -18,7 +18,9 @@ A new version got the old one's group, ACL and mode, but not its owner.
 
 The finished file is given to the old one's owner just before it gets its name. The working file stays root's, so it can be resumed and the user cannot change it.
 
-That leaves root without `CAP_LEASE`, as in Docker, unless it gives `--replace`. It cannot see who writes another user's file, and so keeps the old one as `NAME.kept-N`. If the new file were that user's too, every update would keep one more copy.
+That leaves root without `CAP_LEASE`, as in Docker. It cannot see who writes another user's file, and so keeps the old one as `NAME.kept-N`. If the new file were that user's too, every update would keep one more copy.
+
+Giving the file away under `--replace` landed, and was taken back: `--delete` then [kept a withdrawn file](roots-get-keeps-a-withdrawn-file.md).
 
 ## Test
 

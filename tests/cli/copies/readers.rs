@@ -68,12 +68,12 @@ fn roots_update_keeps_a_files_owner_unless_it_could_then_not_see_its_writers() {
     };
     let (theirs, roots) = ("61002:61003:640\ncut\nkeep\n", "0:61003:640\ncut\ncut.kept-1\nkeep\n");
     let blind = "setpriv --bounding-set -lease";
-    let steps = [
-        ("", "--delete"),
-        ("", "--delete"),
-        (blind, "--replace"),
-        (blind, "--delete"),
-        (blind, "--delete"),
-    ];
-    assert_eq!(steps.map(update), [theirs, theirs, theirs, roots, roots]);
+    let steps = [("", "--delete"), ("", "--delete"), (blind, "--delete"), (blind, "--delete")];
+    assert_eq!(steps.map(update), [theirs, theirs, roots, roots]);
+
+    shell(&cluster, "chown 61002 out/cut; rm out/cut.kept-1");
+    update((blind, "--delete --replace"));
+    publish(&cluster, "rm cut");
+    let get = format!("{blind} {BINARY} --home homes/agent-1 {get} --delete --replace >&2");
+    assert_eq!(shell(&cluster, &format!("{get}; ls out")), "keep\n");
 }

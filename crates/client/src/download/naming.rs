@@ -73,9 +73,8 @@ impl Destination {
             if self.examine(folder, path, entry, Found::Nothing)? == Found::Identical {
                 return Ok(false);
             }
-            let overwrites = self.guard.as_ref().is_some_and(|it| it.rules().overwrites);
             inherit_readers(file, folder, self.spelled(path))
-                .and_then(|()| inherit_owner(file, folder, self.spelled(path), overwrites))
+                .and_then(|()| inherit_owner(file, folder, self.spelled(path)))
                 .map_err(|it| self.refusal(path, it))?;
             self.replace(folder, path, make)?;
         }

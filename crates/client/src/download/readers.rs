@@ -38,21 +38,14 @@ pub(super) fn inherit_readers(new: &File, folder: &OwnedFd, name: &str) -> io::R
 
 /// Gives the finished file `new` to the owner of `name`, as only root can.
 ///
-/// Root without `CAP_LEASE` cannot see another user's writers, so every later update would keep a
-/// copy of the file. It gives the file away only if it `overwrites` whatever it finds.
-pub(super) fn inherit_owner(
-    new: &File,
-    folder: &OwnedFd,
-    name: &str,
-    overwrites: bool,
-) -> io::Result<()> {
+/// Root without `CAP_LEASE` keeps the file. It cannot see another user's writers, so no later update
+/// could replace or delete it.
+pub(super) fn inherit_owner(new: &File, folder: &OwnedFd, name: &str) -> io::Result<()> {
     let made_by = new.metadata()?.uid();
     let Some(old) = old_file(folder, name)?.filter(|it| it.st_uid != made_by) else {
         return Ok(());
     };
-    let sees_writers =
-        || open_in(folder, name, OFlags::RDONLY).is_ok_and(|it| is_open_for_writing(&it).is_some());
-    if overwrites || sees_writers() {
+    if open_in(folder, name, OFlags::RDONLY).is_ok_and(|it| is_open_for_writing(&it).is_some()) {
         fchown(new, Some(old.st_uid), None).ok();
     }
     Ok(())
