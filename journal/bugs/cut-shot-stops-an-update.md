@@ -18,7 +18,7 @@ docs/get.md: `--delete` updates the copy, and a file or folder that cannot be ha
 
 ## Fix
 
-If a named path is absent from the version and present in the destination, an update lists the other paths and goes on. It then names the path and exits with 3, as a watch's round does. A path that the destination lacks too is taken for a typo, and nothing changes. So it is for a range of which no frame is left.
+If a named path is covered by the capability, absent from the version and present in the destination, an update lists the other paths and goes on. It then names the path and exits with 3, as a watch's round does. A path that the destination lacks too is taken for a typo, and nothing changes. So it is for a range of which no frame is left.
 
 The copy of the cut path stays, as it did, since the shot may only have been renamed.
 

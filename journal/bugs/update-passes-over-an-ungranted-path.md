@@ -1,6 +1,6 @@
 # `get --delete --path` exits 0 without a path that the capability does not cover
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ A path outside the capability looks absent, so `list_unless_cut` takes it for a 
 
 ## Fix
 
-None has been tried.
+Only a path that the capability covers counts as cut. Those are the paths that the update names. Any other stops it with exit 3, as in release 0.6.
 
 ## Test
 
-`scripts/known-bugs/assorted/update-passes-over-an-ungranted-path.py` is expected to fail.
+`an_update_refuses_a_named_path_that_the_copy_has_and_the_capability_does_not_cover` in `tests/cli/copies/updates.rs`.

@@ -201,9 +201,11 @@ impl Get {
         let is_absent = listed.as_ref().is_err_and(|it| it.outcome() == Outcome::NotFound);
         let updates = (self.delete || self.watch) && !self.dry_run;
         let Some(scope) = scope.filter(|_| is_absent && updates) else { return listed };
-        let mut rest = Vec::new();
+        let (held, mut rest) = (version.terms().await?.scope, Vec::new());
         for path in scope.paths() {
-            let is_cut = self.dest.join(path.as_str()).symlink_metadata().is_ok()
+            // What the capability does not cover looks absent too, but no update would name it.
+            let is_cut = held.covers(path)
+                && self.dest.join(path.as_str()).symlink_metadata().is_ok()
                 && matches!(version.stat(path).await, Err(Refusal::NoSuchPath(_)));
             rest.extend((!is_cut).then(|| path.clone()));
         }

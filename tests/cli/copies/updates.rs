@@ -137,3 +137,12 @@ fn a_named_path_that_is_cut_stops_no_other_update_but_a_mistyped_one_does() {
         assert_eq!(shell(&cluster, "cat out/*/*"), "retake\nb/plate\n");
     }
 }
+
+#[test]
+fn an_update_refuses_a_named_path_that_the_copy_has_and_the_capability_does_not_cover() {
+    let (cluster, get) = shared("mkdir a b; echo a > a/plate; echo b > b/plate");
+    cluster.agent(1).ok(&get);
+    let cap = crate::living::grant_following(&cluster, "--reads 999 --path a");
+    let said = cluster.agent(1).refused(3, &format!("get {cap} out --delete --path a b"));
+    assert!(said.contains("`b`"), "{said}");
+}
