@@ -1,6 +1,6 @@
 # An rclone mount that keeps to a version is refused after another rclone's listing
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: rclone cannot list a gateway there. The refusal came with f7
 
 ## Fix
 
-None has been tried.
+A gateway no longer [remembers the sizes that it told rclone](rclone-mount-cuts-a-small-file.md).
 
 ## Test
 
-`scripts/known-bugs/assorted/rclone-in-a-version-is-refused.py` is expected to fail.
+`rclone_reads_on_in_its_version_after_another_has_listed_the_newest` in `tests/cli/one_version.rs`.
