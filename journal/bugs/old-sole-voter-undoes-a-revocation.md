@@ -1,0 +1,25 @@
+# An old copy of a sole voter undoes a revocation in a group of three
+
+Area: grantors. State: open.
+
+## Found by
+
+An independent tester of the fixes to links, restores and grantors.
+
+## How it showed
+
+A group shrinks to one grantor and grows to three again, and that grantor is put back from a copy of the time when it was alone. It leads a group of one. A peer and a reader that were off since then use a capability whose `revoke --wait` had exited with 0.
+
+That breaks B1. docs/grantors.md says that no revocation is undone with one old disk in a group of 3, and that a grantor with no proof that knows no running member waits for its founder. An administrator's `status` does exit with 6. Release 0.6 has it too.
+
+## Cause
+
+With no proof a grantor waits for every member that it knows, and this one knows only itself. [It takes no introduction](old-sole-voter-joins-with-its-own-entries.md), so it stays a rival. Devices that saw no later entry cannot tell.
+
+## Fix
+
+None yet. A sole voter with no proof could wait for `--vouch` or its founder. Or `grantor remove` could refuse to leave one member.
+
+## Test
+
+`scripts/known-bugs/operator/old-sole-voter-undoes-a-revocation.py` is expected to fail.
