@@ -18,7 +18,13 @@ With no proof a grantor waits for every member that it knows, and this one knows
 
 ## Fix
 
-None yet. A sole voter with no proof could wait for `--vouch` or its founder. Or `grantor remove` could refuse to leave one member.
+None was built. That disk is, byte for byte, the disk of a grantor that is still alone and has rebooted. If the later members are cut off from it, both also hear the same messages. So any rule that lets the one start by itself lets the other start too.
+
+| Option | Why not |
+|---|---|
+| A sole voter with no proof waits for `--vouch` or its founder | It closes the hole, but every group of one would stop at each reboot until a person came. Release 0.6 restarts by itself. This is the choice left to make |
+| It stops once a later member introduces itself | That only narrows the hole, to the time before they meet. It is a change to recovery, which the models do not cover yet |
+| `grantor remove` refuses to leave one member | A group can also be founded with one, and grow |
 
 ## Test
 
