@@ -480,6 +480,20 @@ fn a_reader_stays_in_its_version_while_others_read_a_hundred_later_ones() {
 }
 
 #[test]
+fn rclone_reads_on_in_its_version_after_another_has_listed_the_newest() {
+    let cluster = mirrored(&[("cut", 100)]);
+    let gateway = cluster.agent(1).start(&format!("gateway {}", grant_following(&cluster)));
+    let url = |path: &str| format!("{}{path}", gateway.first_line);
+    let ask =
+        |words: &[&str]| status(&cluster, &[words, &["-Arclone/v1.60", &url("cut")]].concat());
+    assert_eq!(ask(&["--head"]), "200");
+    publish(&cluster, "echo more | tee -a cut new");
+    eventually("it has moved on", || (status(&cluster, &[&url("new")]) == "200").then_some(()));
+    assert_eq!(ask(&["--head"]), "200");
+    assert_eq!(ask(&["-r0-134217727", "-HCountdown-Version: 1"]), "206");
+}
+
+#[test]
 fn one_pass_pays_for_tiles_of_every_block() {
     const BLOCKS: usize = 1_200;
     let cluster = Cluster::new();

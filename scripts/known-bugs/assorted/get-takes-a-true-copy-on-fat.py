@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""On a disk with no extended attributes, a user puts a file in the place of a fetched one, with the
-same bytes and time. The share drops that name, and `get --delete` deletes the user's file.
+"""On a FUSE disk, a user puts a file in the place of a fetched one, with the same bytes and time.
+The share drops that name, and `get --delete` deletes the user's file.
 
 Control: the user's file has another time.
 """
@@ -12,8 +12,7 @@ def test(s: Studio) -> tuple[bool, str]:
     show = fill(s.top / "show", {"frame": b"frame", "a": b"plate a", "b": b"plate b"})
     os.utime(show / "frame", (1000, 1000))
     s.show({})
-    disk = fill(s.top / "disk", {"own": b""})
-    copy = s.mount(s.top / "copy", "-t", "fuse.bindfs", "-o", "xattr-none", disk)
+    copy = s.mount(s.top / "copy", "-t", "fuse.bindfs", fill(s.top / "disk", {"own": b""}))
     get = "get", s.grant("peer-1", "--follow"), copy, "--delete"
     s.ok("agent-1", *get)
     (copy / "frame").unlink()

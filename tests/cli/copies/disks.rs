@@ -223,19 +223,19 @@ fn a_users_equal_file_stays_on_a_disk_that_numbers_its_files_anew() {
 }
 
 #[test]
-fn a_users_file_with_the_same_bytes_and_time_stays_on_a_fuse_disk_that_takes_tags() {
+fn a_copy_knows_its_files_on_a_fuse_disk_that_was_once_mounted_without_extended_attributes() {
     if !rustix::process::geteuid().is_root() {
         return skip("root");
     }
-    let (cluster, get) = shared("echo 1 | tee mine theirs recut redated; touch -d @1000 *");
+    let (cluster, get) = shared("echo 1 | tee same recut redated; touch -d @1000 *");
     let script = format!(
         r#"get() {{ {BINARY} --home homes/agent-1 {get} --delete >&2; }}
         share() {{ {BINARY} --home homes/admin share reel --name reel >&2; }}
         mkdir real out; bindfs real out; trap 'umount out' EXIT; get
-        rm out/mine; cp -p reel/mine out; echo 22 > reel/recut; touch -d @2000 reel/redated; share; get
-        umount out; bindfs real out
-        mkdir reel/old; mv reel/mine reel/theirs reel/re* reel/old; share; get; ls out"#
+        echo 22 > reel/recut; touch -d @2000 reel/redated; share; get
+        umount out; bindfs --xattr-none real out; get; umount out; bindfs real out
+        mkdir reel/old; mv reel/same reel/re* reel/old; share; get; ls out"#
     );
     let ran = Ran::of(cluster.command("unshare").args(["-m", "sh", "-ec", &script]), "");
-    assert_eq!(ran.stdout, b"keep\nmine\nold\n", "{ran:?}");
+    assert_eq!(ran.stdout, b"keep\nold\n", "{ran:?}");
 }

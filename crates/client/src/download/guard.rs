@@ -291,7 +291,7 @@ impl Guard {
         } else {
             return Ok(users);
         };
-        let identity = Identity::within(folder, name, handle)?;
+        let identity = Identity::within(folder, handle)?;
         let claim = match self.record.lock().claim(place, content, identity) {
             Claim::Listed | Claim::Found if self.rules.adopts => Claim::Written,
             Claim::Listed => Claim::None,

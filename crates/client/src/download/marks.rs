@@ -1,6 +1,5 @@
 //! What a record says about one name, and how far that makes the thing there the copy's.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -9,10 +8,9 @@ use std::time::UNIX_EPOCH;
 
 use countdown_content::{Attributes, Kind, Modified};
 use countdown_model::Hash;
-use rustix::fs::{OFlags, XattrFlags, fgetxattr, fsetxattr, fstatfs};
+use rustix::fs::fstatfs;
 
 use super::attributes::is_rounded;
-use super::working::open_in;
 
 pub(super) type Key = [u8; 16];
 
@@ -22,8 +20,6 @@ const CONTENT_BYTES: usize = 10;
 const RENUMBERING: [u32; 5] = [0x4d44, 0x2011_bab0, 0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 /// FAT stores local times, which another time zone shifts by a multiple of this many seconds.
 const TIME_ZONE_STEP: i64 = 900;
-/// The extended attribute of the files that a copy writes on such a disk.
-const TAG: &str = "user.countdown.fetched";
 const NFS: u32 = 0x6969;
 /// It may number a folder anew, but not a file.
 const OVERLAY: u32 = 0x794c_7630;
@@ -120,18 +116,9 @@ impl Mark {
 
 impl Identity {
     /// The inode's number and its time of birth, as a number is given out again at once. On a disk
-    /// that keeps neither, a file's time of modification and whether it has the [tag](Self::tag).
+    /// that keeps neither, a file's time of modification.
     pub fn of(file: &File) -> io::Result<Self> {
         Self::on(file_system(file)?, file)
-    }
-
-    /// Sets a new `file` apart from a user's with the same bytes and time, on a disk that numbers its
-    /// files anew. FAT and some others take no tag.
-    pub fn tag(file: &File) -> io::Result<()> {
-        if RENUMBERING.contains(&file_system(file)?) {
-            fsetxattr(file, TAG, b"1", XattrFlags::empty()).ok();
-        }
-        Ok(())
     }
 
     /// For a file that has just been given `attributes`. A disk that did not take that time may
@@ -143,14 +130,10 @@ impl Identity {
         if has_time || !RENUMBERING.contains(&kind) { Self::on(kind, file) } else { Ok(Self(None)) }
     }
 
-    /// For the `O_PATH` handle of `name` in `folder`. Some file systems follow a link that is asked
-    /// for their type, and no tag can be read through such a handle.
-    pub fn within(folder: &OwnedFd, name: &OsStr, handle: &File) -> io::Result<Self> {
-        let found = handle.metadata()?;
-        let kind = if found.is_symlink() { file_system(folder) } else { file_system(handle) }?;
-        let may_have_tag = found.is_file() && RENUMBERING.contains(&kind);
-        let opened = may_have_tag.then(|| open_in(folder, name, OFlags::RDONLY).ok()).flatten();
-        Self::on(kind, opened.as_ref().unwrap_or(handle))
+    /// For what may be a link in `folder`. Some file systems follow one that is asked for their type.
+    pub fn within(folder: &OwnedFd, handle: &File) -> io::Result<Self> {
+        let is_link = handle.metadata()?.is_symlink();
+        Self::on(if is_link { file_system(folder) } else { file_system(handle) }?, handle)
     }
 
     /// Tells a copy from another that is at its path at other times, as disks that take turns are.
@@ -164,10 +147,7 @@ impl Identity {
             return Self::as_far_as_kept(kind, file);
         }
         let found = file.metadata()?;
-        let number = || if fgetxattr(file, TAG, &mut [0; 1]).is_ok() { 2 } else { 1 };
-        Ok(Self(
-            found.is_file().then(|| (number(), found.mtime().rem_euclid(TIME_ZONE_STEP) as u128)),
-        ))
+        Ok(Self(found.is_file().then(|| (1, found.mtime().rem_euclid(TIME_ZONE_STEP) as u128))))
     }
 
     fn as_far_as_kept(kind: u32, file: &File) -> io::Result<Self> {

@@ -23,11 +23,7 @@ impl Destination {
         working: &str,
         path: &SharePath,
     ) -> io::Result<File> {
-        let file = create_for(folder, working, self.guard.as_ref().map(|_| self.spelled(path)))?;
-        if self.guard.is_some() {
-            Identity::tag(&file)?;
-        }
-        Ok(file)
+        create_for(folder, working, self.guard.as_ref().map(|_| self.spelled(path)))
     }
 
     /// Marks `file` as written for `path`. The mark must be saved before the file gets that name.
