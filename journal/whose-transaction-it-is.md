@@ -20,7 +20,8 @@ A transaction belongs to its filesystem object, whatever the thread, as in fsspe
 | What that lost in silence | Now |
 |---|---|
 | A failure [dropped another thread's closed file](bugs/transaction-cancels-anothers-write.md) | A warning names every dropped file. The bytes stay unless the starter closed it |
-| Two transactions overlapped on one object | A start raises inside another thread's or task's block. It replaces their bare start, which [may be abandoned](bugs/ended-task-blocks-all-transactions.md), and then their `end_transaction` raises |
+| Two transactions overlapped on one object | A start raises inside another thread's or task's block. It replaces their bare start, which [may be abandoned](bugs/ended-task-blocks-all-transactions.md), and then their `end_transaction` raises. So does a rollback that [misses files](bugs/overtaken-rollback-delivers.md) |
+| [A block on a started transaction](bugs/handed-transaction-drops-its-files.md) dropped its earlier files | The block goes on with them |
 | A file was open at the end | It is not delivered. Its `close` raises, and keeps the bytes |
 
 Turning the cache off would be simpler. But then `df.to_parquet(URL)` would escape the block around it.
@@ -35,11 +36,14 @@ Only a block is sure to end. So only a block holds back an inner transaction's f
 
 ## Beside release 0.6
 
-Those 33 stories were played on 0.6's package too. In 23, the same files arrive, with no error. These are the other ten:
+Those 40 stories were played on 0.6's package too. In 25, the same files arrive, with no error. These are the other 15:
 
 | Story | Release 0.6 | Now |
 |---|---|---|
 | `blocks_in_a_block`, `a_block_after_a_start` | Loses the outer file | Delivers it |
+| `a_handed_start`, `a_replaced_start_as_a_block` | Loses the first file, or both | Delivers both |
+| `an_overtaken_rollback`, `a_rollback_during_anothers_start` | Delivers the later file, with an `AttributeError` or in silence | Delivers it, and raises an error that names it |
+| `a_rollback_after_a_second_start` | Loses the second one's file | Delivers it |
 | `a_block_in_a_failed_block` | Delivers the inner file | Delivers nothing |
 | `a_fork`, in a block that fails | The fork's file never arrives | It arrives at once |
 | `overlapping_tasks`, `a_strangers_rollback`, `overlapping_starts` | Loses the other caller's file | Delivers it, and raises for the intruder or the replaced caller |

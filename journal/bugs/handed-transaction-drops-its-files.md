@@ -1,6 +1,6 @@
 # A transaction that another caller enters drops its files in silence
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: yes.
 
 ## Fix
 
-None has been tried.
+Whoever enters an open transaction becomes its starter. One that a later start has replaced keeps its files when it is entered, unless that is in a fork.
 
 ## Test
 
-`scripts/known-bugs/writes/handed-transaction-drops-its-files.py` is expected to fail.
+The stories `a_handed_start`, `a_handed_start_that_fails` and `a_replaced_start_as_a_block` in `python/tests/test_transactions.py`.

@@ -1,6 +1,6 @@
 # A transaction that another thread has replaced delivers what it rolls back
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,10 @@ In release 0.6 too: the frame is delivered, but the rollback raises `AttributeEr
 
 ## Fix
 
-None has been tried.
+A replaced transaction notes each file that is opened until it ends, and the warning of its rollback names them. If another thread or task replaced it, that rollback also raises `ValueError`. The frame is still delivered, as in 0.6: a replaced start may be abandoned, so it must hold nothing back.
+
+A first version raised after a caller's own second start too. Release 0.6 does not, so that case only warns.
 
 ## Test
 
-`scripts/known-bugs/writes/overtaken-rollback-delivers.py` is expected to fail.
+The stories `an_overtaken_rollback`, `a_rollback_during_anothers_start` and `a_rollback_after_a_second_start` in `python/tests/test_transactions.py`.

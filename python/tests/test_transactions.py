@@ -299,6 +299,80 @@ def an_overtaken_start(fs: Any, write: Write) -> None:
     own.complete()
 
 
+def a_handed_start(fs: Any, write: Write) -> None:
+    async def finish() -> None:
+        with own:
+            write("last")
+
+    own = fs.start_transaction()
+    write("first")
+    asyncio.run(finish())
+    fs.end_transaction()
+
+
+def a_handed_start_that_fails(fs: Any, write: Write) -> None:
+    def finish() -> None:
+        with suppress(KeyError), own:
+            write("last")
+            raise KeyError
+
+    own = fs.start_transaction()
+    write("first")
+    in_thread(finish)
+
+
+def a_replaced_start_as_a_block(fs: Any, write: Write) -> None:
+    own = fs.start_transaction()
+    write("first")
+    in_thread(fs.start_transaction)
+    with own:
+        write("last")
+
+
+def a_start_as_a_forks_block(fs: Any, write: Write) -> None:
+    def finish() -> None:
+        with own:
+            write("fork")
+
+    own = fs.start_transaction()
+    write("failed")
+    worker = multiprocessing.get_context("fork").Process(target=finish)
+    worker.start()
+    worker.join()
+    own.complete(commit=False)
+
+
+def an_overtaken_rollback(fs: Any, write: Write) -> None:
+    def helper() -> None:
+        with fs.transaction:
+            write("log")
+
+    own = fs.start_transaction()
+    in_thread(helper)
+    write("failed")
+    own.complete(commit=False)
+
+
+def a_rollback_during_anothers_start(fs: Any, write: Write) -> None:
+    own = fs.start_transaction()
+    write("first")
+    other = in_thread(fs.start_transaction)
+    write("failed")
+    try:
+        own.complete(commit=False)
+    finally:
+        other.complete()
+
+
+def a_rollback_after_a_second_start(fs: Any, write: Write) -> None:
+    own = fs.start_transaction()
+    write("failed")
+    fs.start_transaction()
+    write("frame")
+    own.complete(commit=False)
+    fs.end_transaction()
+
+
 def overlapping_threads(fs: Any, write: Write) -> None:
     with fs.transaction:
         write("first")
@@ -366,6 +440,19 @@ STORIES = [
     (retries_in_a_pool, "frame log next", None, "failed+", ""),
     (overlapping_starts, "second", "", "first+", "replaced this transaction"),
     (an_overtaken_start, "first second", None, "", ""),
+    (a_handed_start, "first last", "last", "", ""),
+    (a_handed_start_that_fails, "", None, "first+ last", ""),
+    (a_replaced_start_as_a_block, "first last", "", "", ""),
+    (a_start_as_a_forks_block, "fork", None, "failed", ""),
+    (an_overtaken_rollback, "log failed", None, "log failed", "replaced this transaction"),
+    (
+        a_rollback_during_anothers_start,
+        "failed",
+        None,
+        "first+ failed",
+        "replaced this transaction",
+    ),
+    (a_rollback_after_a_second_start, "frame", "", "failed frame", ""),
     (overlapping_threads, "", "first frame", "first", "another thread or task"),
     (overlapping_tasks, "first", "second", "", ""),
     (a_strangers_rollback, "frame", "", "", ""),

@@ -7,6 +7,7 @@ import atexit
 import os
 import threading
 import warnings
+from weakref import ref
 
 from countdown._caller import caller
 from countdown._closing import is_silent_exit
@@ -14,6 +15,8 @@ from countdown._written_file import WritingFile
 
 # The transactions that take files, outermost first.
 _OPEN: list["Transaction"] = []
+# Those that a later start has replaced. They take no files, but whoever has one may still end it.
+_REPLACED: set[ref["Transaction"]] = set()
 _LOCK = threading.RLock()
 _ADVICE = "give each a filesystem object of its own, with skip_instance_cache=True"
 
@@ -40,8 +43,12 @@ class Transaction:
 
     def __enter__(self) -> "Transaction":
         with _LOCK:
+            self._require_no_others_block()
+            # `with fs.start_transaction()` is one start, not two, whoever enters it.
+            if self in self._stack():
+                self._starter = caller()
+                self._overtaken.discard(caller())
             self._take_over()
-            # `with fs.start_transaction()` is one start, not two.
             if self not in self._stack():
                 self._begin()
             self._blocks += 1
@@ -81,7 +88,8 @@ class Transaction:
             if stack := self._stack():
                 stack[-1]._files += files
             else:
-                _note_missed(files)
+                _note_missed(files, _OPEN)
+            _note_missed(files, [it for weak in list(_REPLACED) if (it := weak())])
             return bool(stack)
 
     def start(self) -> None:
@@ -92,7 +100,7 @@ class Transaction:
             # Whoever has the earlier one may still end it. Otherwise it is abandoned on return.
             earlier = self._stack()[-1:]
             if earlier and not earlier[0]._blocks:
-                _OPEN.remove(earlier[0])
+                earlier[0]._give_way()
             for outer in self._stack()[-1:]:
                 outer._had_start_inside = True
             self._begin()
@@ -111,13 +119,18 @@ class Transaction:
                 return
         if not commit:
             self._drop(files, missed, "was cancelled")
+            if missed and self._starter in self._overtaken:
+                raise ValueError(
+                    "another thread or task replaced this transaction, so its rollback does not "
+                    f"undo {', '.join(missed)}; {_ADVICE}"
+                )
             return
         try:
             for file in files:
                 file.require_closed()
             for file in files:
                 file.deliver()
-                _note_missed([file])
+                _note_missed([file], _OPEN)
         except BaseException:
             self._drop(files, missed, "failed")
             raise
@@ -136,7 +149,11 @@ class Transaction:
         for other in self._stack():
             if other._starter and other._starter != caller():
                 self._overtaken.add(other._starter)
-                _OPEN.remove(other)
+                other._give_way()
+
+    def _give_way(self) -> None:
+        _OPEN.remove(self)
+        _REPLACED.add(ref(self, _REPLACED.discard))
 
     def _meant(self) -> "Transaction | None":
         """The transaction that ``end_transaction`` or ``fs.transaction.complete`` ends."""
@@ -152,7 +169,9 @@ class Transaction:
         return stack[-1]
 
     def _begin(self) -> None:
-        self._files, self._starter, self._pid = [], caller(), os.getpid()
+        # A replaced transaction goes on with its files.
+        self._files, self._missed = self._end()
+        self._starter, self._pid = caller(), os.getpid()
         self._overtaken.discard(caller())
         _OPEN.append(self)
 
@@ -160,6 +179,7 @@ class Transaction:
         with _LOCK:
             if self in _OPEN:
                 _OPEN.remove(self)
+            _REPLACED.discard(ref(self))
             ended, self._files, self._missed = (self._files, self._missed), [], []
         return ended if self._pid == os.getpid() else ([], [])
 
@@ -179,8 +199,8 @@ class Transaction:
         return self._pid == os.getpid() and bool(self._files)
 
 
-def _note_missed(files: list[WritingFile]) -> None:
-    for transaction in list(_OPEN):
+def _note_missed(files: list[WritingFile], transactions: list[Transaction]) -> None:
+    for transaction in list(transactions):
         transaction._missed += [repr(file.path) for file in files]
 
 
@@ -188,6 +208,7 @@ def _forget_the_parents() -> None:
     global _LOCK
     _LOCK = threading.RLock()
     _OPEN.clear()
+    _REPLACED.clear()
 
 
 os.register_at_fork(after_in_child=_forget_the_parents)
