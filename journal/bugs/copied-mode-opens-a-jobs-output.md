@@ -18,7 +18,7 @@ docs/run.md: only your user can enter that folder. It is what is left of [a bug 
 
 ## Fix
 
-The output folder lies inside a private one, which the job is not told of. So a job that changes to another user can no longer be let in by `chmod` or `chown` of its output folder.
+The output folder lies inside a private one, which the job is not told of. So a job that changes to another user [can no longer be let in](job-of-another-user-cannot-write.md) by `chmod` or `chown` of its output folder alone.
 
 ## Test
 
