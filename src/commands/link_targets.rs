@@ -1,15 +1,12 @@
 //! Where a typed path leads, if it is a symbolic link or lies behind one.
 
-use countdown_content::{Kind, Link};
 use countdown_model::{Frames, Refusal, Scope, SharePath};
 use futures::future::try_join_all;
 
-use super::scope::Contents;
+use super::scope::{Contents, followed};
 use crate::input::Selection;
 use crate::sequences::as_frame;
 
-/// As in Linux.
-const MAX_LINKS: usize = 40;
 /// Each may take a round trip to a peer.
 const LINKS_AT_ONCE: usize = 64;
 
@@ -46,45 +43,6 @@ pub fn joined<'a>(scopes: impl Iterator<Item = &'a Scope> + Clone) -> Result<Sco
     Scope::new(paths, scopes.flat_map(Scope::frames).cloned().collect())
 }
 
-/// `None` if no link lies on `path`, or if the links make a loop, which leads nowhere.
-async fn followed(contents: &Contents, path: &SharePath) -> Result<Option<SharePath>, Refusal> {
-    let mut reached = path.clone();
-    for _ in 0..=MAX_LINKS {
-        let Some((at, link)) = first_link(contents, &reached).await? else {
-            return Ok(Some(reached).filter(|it| it != path));
-        };
-        let rest = &reached.as_str()[at.as_str().len()..];
-        reached = format!("{}{rest}", link.resolved(&at)).parse()?;
-    }
-    Ok(None)
-}
-
-/// The link that `path` is, or lies behind.
-async fn first_link(
-    contents: &Contents,
-    path: &SharePath,
-) -> Result<Option<(SharePath, Link)>, Refusal> {
-    let link = |at, kind| if let Kind::Link(link) = kind { Some((at, link)) } else { None };
-    match contents {
-        Contents::Local(catalog) => {
-            for at in std::iter::successors(Some(path.clone()), SharePath::parent) {
-                if let Some(kind) = catalog.kind_of(&at)? {
-                    return Ok(link(at, kind));
-                }
-            }
-            Ok(None)
-        }
-        Contents::Listed(capability) => match capability.stat(path).await {
-            Ok(kind) => Ok(link(path.clone(), kind)),
-            Err(Refusal::IsLink(at)) if path.is_within(&at) => {
-                Ok(link(at.clone(), capability.stat(&at).await?))
-            }
-            Err(Refusal::NoSuchPath(_)) => Ok(None),
-            Err(refusal) => Err(refusal),
-        },
-    }
-}
-
 /// The frames of `item` that are links themselves, as in a sequence that was renumbered.
 async fn linked_frames(contents: &Contents, item: Scope) -> Result<Vec<SharePath>, Refusal> {
     let resolved = contents.resolve(&Selection::of(item)).await?;
@@ -97,26 +55,4 @@ async fn linked_frames(contents: &Contents, item: Scope) -> Result<Vec<SharePath
         scope.frames().iter().any(|range| path.parent().as_ref() == Some(&range.folder))
     };
     Ok(contents.links(&scope).await?.into_iter().map(|(path, _)| path).filter(is_frame).collect())
-}
-
-/// Whether one of `links` is known to lead to a file.
-pub async fn any_leads_to_a_file(
-    contents: &Contents,
-    links: impl Iterator<Item = &SharePath>,
-) -> Result<bool, Refusal> {
-    for link in links {
-        let kind_at_end = async {
-            match (followed(contents, link).await?, contents) {
-                (None, _) => Ok(None),
-                (Some(end), Contents::Local(catalog)) => Ok(catalog.kind_of(&end)?),
-                (Some(end), Contents::Listed(capability)) => capability.stat(&end).await.map(Some),
-            }
-        };
-        match kind_at_end.await {
-            Ok(Some(Kind::File(_))) => return Ok(true),
-            Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::NotHere) => {}
-            Err(refusal) => return Err(refusal),
-        }
-    }
-    Ok(false)
 }

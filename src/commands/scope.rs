@@ -268,7 +268,7 @@ impl Contents {
                 let links = named().filter(|it| matches!(it.1, Kind::Link(_))).map(|it| it.0);
                 match named().any(|(_, kind)| matches!(kind, Kind::File(_))) {
                     true => Ok(true),
-                    false => super::link_targets::any_leads_to_a_file(self, links).await,
+                    false => any_leads_to_a_file(self, links).await,
                 }
             };
             match strays.first() {
@@ -339,6 +339,69 @@ impl Contents {
             other => other.map(|()| None),
         }
     }
+}
+
+/// `None` if no link lies on `path`, or if the links make a loop, which leads nowhere.
+pub async fn followed(contents: &Contents, path: &SharePath) -> Result<Option<SharePath>, Refusal> {
+    /// As in Linux.
+    const MAX_LINKS: usize = 40;
+    let mut reached = path.clone();
+    for _ in 0..=MAX_LINKS {
+        let Some((at, link)) = first_link(contents, &reached).await? else {
+            return Ok(Some(reached).filter(|it| it != path));
+        };
+        let rest = &reached.as_str()[at.as_str().len()..];
+        reached = format!("{}{rest}", link.resolved(&at)).parse()?;
+    }
+    Ok(None)
+}
+
+/// The link that `path` is, or lies behind.
+async fn first_link(
+    contents: &Contents,
+    path: &SharePath,
+) -> Result<Option<(SharePath, Link)>, Refusal> {
+    let link = |at, kind| if let Kind::Link(link) = kind { Some((at, link)) } else { None };
+    match contents {
+        Contents::Local(catalog) => {
+            for at in std::iter::successors(Some(path.clone()), SharePath::parent) {
+                if let Some(kind) = catalog.kind_of(&at)? {
+                    return Ok(link(at, kind));
+                }
+            }
+            Ok(None)
+        }
+        Contents::Listed(capability) => match capability.stat(path).await {
+            Ok(kind) => Ok(link(path.clone(), kind)),
+            Err(Refusal::IsLink(at)) if path.is_within(&at) => {
+                Ok(link(at.clone(), capability.stat(&at).await?))
+            }
+            Err(Refusal::NoSuchPath(_)) => Ok(None),
+            Err(refusal) => Err(refusal),
+        },
+    }
+}
+
+/// Whether one of `links` is known to lead to a file.
+async fn any_leads_to_a_file(
+    contents: &Contents,
+    links: impl Iterator<Item = &SharePath>,
+) -> Result<bool, Refusal> {
+    for link in links {
+        let kind_at_end = async {
+            match (followed(contents, link).await?, contents) {
+                (None, _) => Ok(None),
+                (Some(end), Contents::Local(catalog)) => Ok(catalog.kind_of(&end)?),
+                (Some(end), Contents::Listed(capability)) => capability.stat(&end).await.map(Some),
+            }
+        };
+        match kind_at_end.await {
+            Ok(Some(Kind::File(_))) => return Ok(true),
+            Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::NotHere) => {}
+            Err(refusal) => return Err(refusal),
+        }
+    }
+    Ok(false)
 }
 
 fn entries_of(Inventory { files, links, dates, .. }: Inventory) -> BTreeMap<SharePath, Kind> {
