@@ -25,7 +25,7 @@ The first version also refused a store inside a home that was put back from a ba
 
 ## What it does not cover
 
-These are known only from the code:
+A tester found that [a rehearsal in the home that a move has left](bugs/rehearsal-in-a-former-home-prunes-the-store.md) still prunes the store. These are known only from the code:
 
 - A clone of the home's whole disk has the same path and inode.
 - A copy that serves in the real group, where it cannot see the first home, is recorded in its place.

@@ -18,7 +18,7 @@ docs/backups.md names that deletion as the one more step of such a restore, and 
 
 ## Fix
 
-None yet. The home's record of the share could say that the store has had a record.
+None was built. The home's record of the share could say that the store has had a record. [The rule](../stores-outside-a-home.md) stays, since a rehearsal could delete the only copy of a version without it, and this refusal names its way out. The manual now has the step.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A revocation follows a link's former target if one partial mirror is behind
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/capabilities.md says that "grants of the link's latest target are revoked t
 
 ## Fix
 
-None yet. Join only the mirrors that hold the version. A path that is absent under a narrow look-up should exit with 6, as a folder above it may be a link.
+Only the mirrors that have the newest version are joined. A path that is absent from a folder that the look-up does not cover ends the search with exit 6.
 
 ## Test
 
-`scripts/known-bugs/grantors/lagging-mirror-misleads-a-revocation.py` is expected to fail.
+`a_partial_mirror_that_is_behind_misleads_no_revocation_by_a_link` in `tests/cli/receipts/paths.rs`. The tester's script passed too.

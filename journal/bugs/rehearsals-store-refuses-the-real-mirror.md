@@ -18,7 +18,7 @@ The copy may make a new store behind the link, which records the rehearsal's gro
 
 ## Fix
 
-None yet. The folder behind the link could record its home and group too, so that a copy makes no store there.
+None was built. The folder behind the link could record its home and group too, so that a copy makes no store there. [The rule](../stores-outside-a-home.md) stays, since a rehearsal could delete the only copy of a version without it, and this refusal names its way out. The manual now has the step.
 
 ## Test
 

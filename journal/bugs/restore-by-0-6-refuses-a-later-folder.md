@@ -18,7 +18,7 @@ docs/publishing.md says that such a folder goes on "as if there had been no rest
 
 ## Fix
 
-None yet. The home's library has the backup's root among the versions that this folder published. That could stand in for the group.
+None was built. The home's library has the backup's root among the versions that this folder published. That could stand in for the group. The fix stays, since the bug that it ended undid confirmed work with exit 0. The manual now has the step.
 
 ## Test
 

@@ -18,7 +18,7 @@ Only `Holding::prepare` and the review of claims call `record_home`, and neither
 
 ## Fix
 
-None yet. `serve` could record its home in every store that it has a record of.
+None was built. `serve` could record its home in every store that it has a record of. [The rule](../stores-outside-a-home.md) stays, since a rehearsal could delete the only copy of a version without it, and this refusal names its way out. The manual now has the step.
 
 ## Test
 

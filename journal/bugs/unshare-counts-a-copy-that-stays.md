@@ -1,6 +1,6 @@
 # `unshare` says that it freed a copy in a store of another group
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ The answer is wrong, and the appointment that named the trouble in `mirror list`
 
 ## Fix
 
-None yet. The mirror could refuse to confirm the deletion, and name the record that is in the way.
+The mirror of an ended share fails while its store is another group's, and names the file to delete. So `unshare` exits with 6.
 
 ## Test
 
-`scripts/known-bugs/operator/unshare-counts-a-copy-that-stays.py` is expected to fail.
+`an_unshare_fails_until_a_store_that_has_stayed_behind_is_deleted` in `tests/cli/restore/rehearsals.rs`. The tester's script passed too.

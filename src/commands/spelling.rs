@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
 use countdown_model::query::{KeptVersion, ShareView};
-use countdown_model::{Hash, Name, Refusal, Scope, escape};
+use countdown_model::{Hash, Name, Refusal, Scope, SharePath, escape};
 use futures::stream::{self, StreamExt};
 
 use super::link_targets::{self, joined};
@@ -120,7 +120,8 @@ impl Lookup {
         let (share, mirrors) =
             &tokio::try_join!(client.share(share.clone()), client.mirrors(share.clone()))?;
         // Links lead from one partial mirror's paths to another's.
-        let partial = mirrors.iter().map(|it| &it.scope).filter(|it| **it != Scope::everything());
+        let current = mirrors.iter().filter(|it| it.versions_behind == 0);
+        let partial = current.map(|it| &it.scope).filter(|it| **it != Scope::everything());
         let mirrored = joined(partial.chain([&typed])).ok().filter(|it| *it != typed);
         let parts = Vec::from_iter(mirrored.into_iter().chain([typed.clone()]));
         let (earlier, library) = (earlier_versions(client, share).await?, context.library()?);
@@ -198,10 +199,22 @@ impl Lookup {
                     escape(&path)
                 )));
             }
+            if let Some(folder) = missing.iter().flat_map(folders_of).find(|it| !seen.covers(it)) {
+                return Err(Refusal::Unavailable(format!(
+                    "no peer holds all of `{}`, which may be a link",
+                    escape(folder.as_str())
+                )));
+            }
         }
         self.missing = missing;
         Ok(())
     }
+}
+
+/// The folders in which the paths of `item` lie, other than the top.
+fn folders_of(item: &Scope) -> impl Iterator<Item = SharePath> {
+    let of_frames = item.frames().iter().map(|range| range.folder.clone());
+    item.paths().iter().filter_map(SharePath::parent).chain(of_frames).filter(|it| !it.is_root())
 }
 
 /// Adds where the links on `typed` lead in `version`. Fails if no peer has one of the paths, unless the

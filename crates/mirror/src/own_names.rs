@@ -136,6 +136,11 @@ impl OwnNames {
         !self.lies_in_own_home() && self.first_home().is_in_another_group_than(&self.home)
     }
 
+    /// Refuses if the store is another group's. Nothing in it is deleted, so an `unshare` is not done.
+    pub fn require_own_group(&self) -> io::Result<()> {
+        if self.is_another_groups() { self.require_no_other_keeper() } else { Ok(()) }
+    }
+
     /// The entries that are named as a version's folder, and are not known to be this device's.
     pub fn doubtful(&self) -> io::Result<Vec<PathBuf>> {
         let roots = &(&roots_in(&self.store)? - &self.marked()?) - self.unmarked()?;

@@ -220,6 +220,33 @@ fn a_revocation_follows_links_from_one_partial_mirror_to_another_and_fails_at_on
 }
 
 #[test]
+fn a_partial_mirror_that_is_behind_misleads_no_revocation_by_a_link() {
+    let cluster = Cluster::with(3, 1);
+    let (admin, owner, job) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
+    for file in ["cut/1/a", "cut/2/a", "notes"] {
+        write(cluster.path("reel").join(file), file);
+    }
+    let hero = cluster.path("reel/cut/hero");
+    symlink("1", &hero).unwrap();
+    owner.ok("share reel --name reel");
+    owner.ok("owners reel --add admin");
+    admin.ok("mirror add reel --to peer-2 --path cut");
+    admin.ok("mirror add reel --to peer-3 --path notes");
+    cluster.stop("peer-3");
+    std::fs::remove_file(&hero).unwrap();
+    symlink("2", &hero).unwrap();
+    write(cluster.path("reel/notes"), "later");
+    owner.ok("share reel --name reel");
+    admin.ok("mirror add reel --to peer-2 --path cut");
+    admin.ok("remove peer-1 --transfer-to admin");
+    let [former, present] =
+        [1, 2].map(|it| admin.ok(&format!("grant reel --to agent-1 --reads 9 --path cut/{it}/a")));
+    admin.ok("revoke --share reel --path cut/hero/a --wait");
+    job.refused(4, &format!("cat {present} cut/2/a"));
+    job.bytes(&format!("cat {former} cut/1/a"));
+}
+
+#[test]
 fn a_revocation_of_frames_follows_a_link_above_them_and_none_inside_them() {
     let cluster = Cluster::with(1, 1);
     let (owner, job) = (cluster.device("peer-1"), cluster.agent(1));

@@ -133,6 +133,21 @@ fn a_store_that_has_stayed_behind_in_a_real_restore_keeps_its_later_work_until_i
 }
 
 #[test]
+fn an_unshare_fails_until_a_store_that_has_stayed_behind_is_deleted() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], _) = with_a_linked_store(&sandbox);
+    shell(&sandbox, &format!("rm {HOME_MARK}"));
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    partner.ok(&format!("{SHOW} --allow-unmirrored"));
+    let refusal = partner.refused(6, "unshare show");
+    assert!(refusal.contains(HOME_MARK), "{refusal}");
+    shell(&sandbox, &format!("rm {HOME_MARK}"));
+    partner.once_available("unshare show");
+    shell(&sandbox, "! grep -rq 'second take' disk");
+}
+
+#[test]
 fn a_real_restore_goes_by_the_record_from_before_the_rehearsal() {
     let sandbox = Sandbox::new();
     let (mut group, [admin, _], serving) = with_a_share(&sandbox);

@@ -130,6 +130,8 @@ impl<'a> Attempt<'a> {
         if *ended {
             let client = &self.replicator.client;
             crate::later_work::require_unshared_since_restore(client, self.appointment).await?;
+            let own = Store(&self.share.home).own_names(share);
+            crate::blocking(move || own.require_own_group()).await.map_err(local)?;
             return gc::require_all_gone(self.appointment, self.prune().await?);
         }
         self.prepare().await?;
