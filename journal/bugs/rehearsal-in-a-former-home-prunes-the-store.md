@@ -18,7 +18,7 @@ docs/backups.md says to rehearse in a copy of the home, and that the copy change
 
 ## Fix
 
-None yet. The record could name the home that served last in the recorded group, or every such home.
+None was built. Naming the home that served last would give the store to a rehearsal's copy that had once served before its restore. Recording every such home would end both cases, but a real restore would then be refused while a former home exists. There was no time to test that. Delete the home that a move has left.
 
 ## Test
 
