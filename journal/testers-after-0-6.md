@@ -23,13 +23,21 @@ Each tester was independent, used the real programs, and left out the bugs that 
 | | The operator's tools | 4 | 2 | 3 | 2 | 4 |
 | The leads, at 01e683a5 | Publishing and deliveries | 4 | 0 | 2 | 4 | 7 |
 | At eeac5c1c | Access and reading | 1 | 3 | 2 | 3 | 4 |
-| At a626cd24 | The later fixes. This pass was cut short | 1 | 0 | 0 | 0 | 1 |
+| At a626cd24 | The later fixes | 4 | 0 | 0 | 2 | 4 |
+| At 92439890 | The core, with a check of clients' records | 0 | 5 | 1 | 0 | 0 |
+| | Clients and connectors | 0 | 1 | 2 | 2 | 1 |
+| | The operator's tools, above all the upgrade | 2 | 2 | 1 | 3 | 2 |
+| The last fixes, at 4006a158 | rclone, `get` and Python | 2 | 1 | 2 | 3 | 7 |
+| | Links, restores and grantors | 1 | 2 | 1 | 4 | 6 |
+| At a5867cc4 | `share`, flushes and held windows | 1 | 1 | 0 | 1 | 2 |
 
 The number is not falling yet. The second pass took under half an hour, and 31 of its 39 finds came from fixes whose own scripts and tests all passed. Many were the other side of a new guard, which then refused ordinary work. Several losses came from accepting more: a rebuilt folder, or fsspec's own paths.
 
 The later passes found 78, and 39 of those came from fixes. The rule for emptied folders has now brought new losses both times that it was chosen. It guesses a task from the names of files, and each tester found other names. CI found one more, in which [the upgrade stopped a sound grantor](bugs/upgrade-outvotes-a-sound-grantor.md).
 
-From cfd53881 on, testers reported 52, one of them twice, and 24 came from fixes. [The second reader of changed tests](second-reading-of-the-leads.md) found two more.
+From cfd53881 to a626cd24, testers reported 57, one of them twice, and 27 came from fixes. [The second reader of changed tests](second-reading-of-the-leads.md) found two more.
+
+From 92439890 on they reported 38. The first three testers found 19, of which 3 had come from fixes. The next three tried only the newest fixes and found 19, of which 15 came from those. Most of these were answered by undoing the fix.
 
 ## The independent fault check
 
@@ -59,7 +67,7 @@ Four more played 92439890 beside CI, under a load of six to eight times the core
 
 | Profile | Seed | Faults | Worst leak | Verdict |
 |---|---|---|---|---|
-| `whole` | 23001 | 67 | 46 | Failed the 200 ms twice, and two checks of one receipt's figures, which named more units than the audit. Neither was traced |
+| `whole` | 23001 | 67 | 46 | Failed the 200 ms twice, and two checks of one receipt's figures, which named more units than the audit. The figures are [the checker's mistake](last-test-of-core.md); the waits were not traced |
 | `reserves` | 23002 | 66 | 36 | Passed |
 | `studio` | 23003 | 77 | 19 | Passed |
 | `on-demand` | 23004 | 79 | 49 | Passed |

@@ -25,7 +25,7 @@ None of these was restored. Each is stated.
 
 ## Weakened, or added as a limit
 
-*Only on its page* marks a promise that was narrowed after a failure and is not restored, and that the known issues lacked at this reading.
+*Only on its page* marks a promise that was narrowed after a failure and is not restored, and that the known issues lacked at this reading. The known issues now have a table of these.
 
 | Row | Subject | Outcome |
 |---|---|---|

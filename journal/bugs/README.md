@@ -15,27 +15,44 @@ Those are model-labelled.
 ### Grants, roles and revocation
 
 - [A delegation of frames reads inside a folder that is named like a frame](delegated-frames-read-a-folder.md)
+- [A following grant of frames covers a folder that later takes a frame's name](following-frames-cover-a-later-folder.md)
 - [A holder is refused the very range of frames that it was granted](granted-range-is-refused-to-its-holder.md)
+- [A removal that failed can undo another device's later addition](late-removal-undoes-anothers-addition.md)
+- [`Client::grant` grants files that no peer holds](library-grants-lost-files.md)
 - [A publisher that has left a share can be charged for twice its quota](publisher-charged-twice-its-quota.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
+- [`revoke --path` of a link spares a grant whose version has no mirror for the moment](returning-mirror-serves-a-links-target.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
+- [A top-up from release 0.6 outlasts its owner](top-up-of-0-6-outlasts-its-owner.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
 
 ### Counts, windows and refills
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
 
+### Grantors
+
+- [An old copy of a sole voter undoes a revocation in a group of three](old-sole-voter-undoes-a-revocation.md)
+
 ### Backups and restores
 
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
+- [After a restore from a backup of release 0.6, a mirror keeps an unshared copy](backup-of-0-6-forgets-a-waiting-unshare.md)
+- [A store's record of its home comes back if it is deleted before the mirror starts](deleted-home-record-comes-back.md)
 - [After a restore and another folder's `share`, a job's later frame is refused](later-frame-is-refused.md)
 - [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
-- [A rehearsal's `prune` deletes the real store of a home that was moved](rehearsal-prunes-a-moved-homes-store.md)
-- [A rehearsal's `prune` deletes the replaced files that release 0.6 kept](rehearsal-prunes-files-of-0-6.md)
+- [After a restore, a job passes over later work that no serving peer has](path-passes-over-unmirrored-work.md)
+- [A rehearsal in the home that a move left behind prunes the real store](rehearsal-in-a-former-home-prunes-the-store.md)
+- [A store that a rehearsal made is in the real mirror's way](rehearsals-store-refuses-the-real-mirror.md)
+- [After a restore by release 0.6 and an upgrade, the only owner's later folder is refused](restore-by-0-6-refuses-a-later-folder.md)
+- [After a real restore, a dismissed mirror is refused its own linked store](restore-refuses-a-dismissed-mirrors-store.md)
 
 ### Publishing and excludes
 
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
+- [An old draft undoes a fix that release 0.6 fetched](draft-undoes-a-fix-that-0-6-fetched.md)
+- [A job's link deletes the last task's frames if they had empty marks](link-deletes-marked-frames.md)
+- [A moved folder of release 0.6 cannot undo its own deletion](moved-folder-of-0-6-cannot-undo.md)
 - [A job cannot replace the folder that has most of its files with a link](next-task-cannot-link-its-folder.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
 - [Rebuild cannot go back](rebuild-cannot-go-back.md)
@@ -49,12 +66,16 @@ Those are model-labelled.
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
 - [Half of a file is published if its writer cannot be seen](reopened-file-published-half.md)
-- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
+- [`rm -rf` of a watched folder can fail just after a save](rm-fails-after-a-save.md)
+- [A watch leaves its folder with no record, and a later deletion is not published](watch-leaves-its-folder-no-record.md)
 
 ### Full mirrors
 
 - [`cp -a` of a mirror's tree makes equal files one](copy-of-a-mirrors-tree-joins-files.md)
 - [A removal dismisses the only copy of a whole folder that was deleted](leaver-takes-the-only-mirror.md)
+- [`mirror add` succeeds on a peer that has adopted the shared folder itself](mirror-add-counts-an-adopted-original.md)
+- [A mirror that release 0.6 narrowed does not get its earlier versions back](narrowing-by-0-6-hides-earlier-versions.md)
+- [A mirror's last copy cannot be granted after a prune by release 0.6](prune-of-0-6-hides-the-last-copy.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
 
 ### On-demand mirrors
@@ -73,7 +94,6 @@ Those are model-labelled.
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
 - [A crash lost the last second of the read log](crash-loses-read-log.md)
-- [A test of a revoked, stuck reader ran into the peer's cut-off](revoked-stuck-reader-is-cut-off.md)
 
 ### The client, and its choice of a peer
 
@@ -84,18 +104,22 @@ Those are model-labelled.
 
 ### Downloads
 
-- [After a restore, `get --delete --adopt` leaves a withdrawn file](adopt-after-a-restore-leaves-a-file.md)
+- [After a restore, `get --delete --adopt` leaves a withdrawn file that release 0.6 fetched](adopt-after-a-restore-leaves-a-file.md)
+- [Cut frames in `--path` stop the update of the rest](cut-frames-stop-an-update.md)
 - [The first update of a copy by release 0.6 undoes a `chmod -x`](first-update-undoes-a-chmod.md)
 - [`--passes 1` runs out if a job runs `get` once for each file](get-for-each-file-runs-out.md)
 - [On FAT or FUSE, `get` takes a user's true copy for its own](get-takes-a-true-copy-on-fat.md)
+- [Root's `get` makes a replaced file root's](roots-get-takes-a-users-file.md)
 
 ### The mount, and `run`
 
 - [`unmount --check` passes a job that went by an old listing and skipped its last frame](check-misses-a-skipped-last-frame.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
-- [A job once missed the signal that `run` should pass on](job-misses-a-passed-signal.md)
+- [A job that changes to another user cannot write its output](job-of-another-user-cannot-write.md)
+- [A suspended mount holds its callers](suspended-mount-holds-its-callers.md)
 - [`run` delivers half a file if the job hides its writer's failure](unseen-failure-delivers-half.md)
+- [`MAP_POPULATE` of a refused file hangs if the mount may not signal the program](unsignalled-mapping-hangs.md)
 
 ### The gateway
 
@@ -106,21 +130,21 @@ Those are model-labelled.
 
 ### Python
 
-- [`end_transaction` in another task can deliver nothing](another-tasks-end-delivers-nothing.md)
-- [A failed transaction under a caching layer drops another task's file](cached-transaction-drops-anothers-file.md)
-- [A task that fails after `start_transaction` blocks later transactions](ended-task-blocks-all-transactions.md)
+- [A failed transaction drops what another task wrote by URL](cached-transaction-drops-anothers-file.md)
+- [DuckDB's threads mix their reads of a file in an archive](duckdb-mixes-reads-in-an-archive.md)
 - [A failed transaction delivers the files of its slower tasks](failed-transaction-delivers-late-tasks.md)
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
 - [A Python lender's loan stays live if its machine is lost](lost-lender-keeps-its-loan.md)
-- [A transaction on an object of its own cancels a write by URL](own-object-cancels-anothers-write.md)
 - [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
+- [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
 
 ### Writes
 
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
 - [An owner that cannot write its top folder cannot receive](locked-top-folder-cannot-receive.md)
+- [`put` respells a name that has a combining accent](put-respells-a-name.md)
 - [An owner can publish a revoked writer's unconfirmed file unawares](renamed-copy-publishes-an-unconfirmed-file.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
@@ -128,8 +152,10 @@ Those are model-labelled.
 ### Teams and links
 
 - [After a portal's kill, a `delivered` row can count bytes that never left](killed-portal-counts-unsent-bytes.md)
-- [`rclone copy` of a link exits 0 after 2,000 files of a folder](rclone-copies-one-page.md)
+- [Many paused viewers hold up a link's other listings](paused-viewers-hold-many-listings.md)
+- [`rclone copy` exits 0 without the files whose HEAD got no answer](rclone-skips-files-of-a-stopped-portal.md)
 - [`rclone copy` exits 0 without the files that a link refused](rclone-skips-refused-files.md)
+- [A readmitted device's running gateways and mounts stay revoked](readmitted-gateway-stays-revoked.md)
 
 ## Limits
 
@@ -159,6 +185,7 @@ Those are model-labelled.
 - [Audit of a typo is empty](audit-of-a-typo-is-empty.md)
 - [The trail of a capability stops at its renewal](audit-stops-at-renewal.md)
 - [An owner ends with whoever added it first](confirmed-owner-ends-with-leaver.md)
+- [A shot that is cut stops `delegate --passes`](cut-shot-stops-delegation.md)
 - [Two delegations to many holders undid each other again and again](delegations-undo-each-other.md)
 - [The mirrors of a former administrator stopped copying](demotion-stops-mirrors.md)
 - [An owner that a publisher had denied kept it a mirror later](denied-giver-outlasts-publishing.md)
@@ -175,6 +202,7 @@ Those are model-labelled.
 - [A former owner's mirror got every later version](former-owners-mirror-follows.md)
 - [A former publisher's mirror ended, stalled or stayed unnamed when others left](former-publisher-has-no-giver.md)
 - [A grant of frames read inside a folder that was named like a frame](frame-grant-reads-a-folder.md)
+- [`revoke --path` of frames behind a link works only on the publisher](frames-behind-a-link-stay-granted.md)
 - [A full quota of capabilities stopped all of a publisher's mirrors](full-quota-stops-mirrors.md)
 - [A full quota stops a revocation by a link](full-quota-stops-revocation-by-link.md)
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
@@ -232,6 +260,7 @@ Those are model-labelled.
 - [An administrator shuts a path, and is told that it failed](revoke-by-path-reports-failure.md)
 - [`revoke --share --path --wait` said 0 outstanding while the paths could be read](revoke-by-path-wait-too-early.md)
 - [`revoke ID --wait` succeeded after a renewal, and the holder read on](revoke-misses-renewal.md)
+- [`revoke --path` of numbered folders also revokes what their links lead to](revoking-numbered-folders-ends-other-grants.md)
 - [The Rust client gave writes where it was asked for reads](rust-client-mixes-kinds-of-count.md)
 - [A second `remove --transfer-to` named a new heir and changed nothing](second-transfer-is-untrue.md)
 - [An administrator that removed itself got exit 4 and half a receipt](self-removal-exits-4.md)
@@ -240,6 +269,7 @@ Those are model-labelled.
 - [Shutting out leaves no audit row](shutting-out-leaves-no-audit-row.md)
 - [A silent peer with old versions holds up `revoke --path`](silent-peer-delays-a-revocation.md)
 - [`--path /` granted the whole share](slash-grants-the-whole-share.md)
+- [`revoke --path` loses its way among links if only partial mirrors hold the share](split-mirrors-cut-a-chain-of-links.md)
 - [A second owner's on-demand appointment lifted the first's limit](sponsor-overwritten.md)
 - [Taking a member out dismisses it as a manager, in silence](taking-out-dismisses-a-manager-in-silence.md)
 - [Team read does not wait for confirmation](team-read-does-not-wait-for-confirmation.md)
@@ -247,6 +277,8 @@ Those are model-labelled.
 - [A co-owner's top-up of another owner's grant outlasted its removal](top-up-outlasts-its-owner.md)
 - [A mistyped `revoke --path` passed when it was repeated](typo-passes-second-time.md)
 - [Unconfirmed loan is called live](unconfirmed-loan-is-called-live.md)
+- [`revoke --path` skips a link that is named after a path that no peer holds](unheld-path-hides-a-later-link.md)
+- [`revoke --path` of a link that no peer holds leaves its target's grant](unmirrored-link-keeps-its-target.md)
 - [A top-up that was used is called taken back](used-top-up-is-called-taken-back.md)
 - [Wait blames a healthy source](wait-blames-a-healthy-source.md)
 - [A wait on a new id misses the window of the old one](wait-misses-the-window-before-a-renewal.md)
@@ -310,6 +342,7 @@ Those are model-labelled.
 - [Hung follower gives old routes](hung-follower-gives-old-routes.md)
 - [Hung leader stops the group later](hung-leader-stops-the-group-later.md)
 - [An interrupted `grantor init` could not always be run again](init-rerun.md)
+- [A revocation follows a link's former target if one partial mirror is behind](lagging-mirror-misleads-a-revocation.md)
 - [A large command was refused as overloaded while its slices committed](large-command-called-overloaded.md)
 - [A large scope filled the answer for routes](large-scopes-fill-the-routes.md)
 - [A leader that was committing declared itself stalled](leader-stalls-while-it-commits.md)
@@ -319,6 +352,7 @@ Those are model-labelled.
 - [A home that was left behind under release 0.5 undoes a revocation](move-under-0-5-undoes-revocation.md)
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
 - [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
+- [An old copy of a sole voter joined the group with entries of its own](old-sole-voter-joins-with-its-own-entries.md)
 - [One delegation stopped the group](one-delegation-stops-the-group.md)
 - [One grant for copying stopped the group](one-mirror-grant-stops-the-group.md)
 - [A peer's start stopped the group](peer-start-stops-the-group.md)
@@ -327,6 +361,7 @@ Those are model-labelled.
 - [A recovering grantor waited 3 s for a leader that needed it](recovery-waits-for-a-lone-leader.md)
 - [Most commands that end access waited behind a crowd](revoke-waits-behind-a-crowd.md)
 - [The routes left out the one good copy](routes-leave-out-the-good-copy.md)
+- [A follower that lost power amid a greeting stayed behind for 3 s](silent-greeting-delays-a-follower.md)
 - [A very slow grantor is sent one snapshot after another](slow-member-gets-snapshot-after-snapshot.md)
 - [One bad byte in the leader's snapshot kept an emptied member out](snapshot-rot.md)
 - [`status` exited 0 while it showed every grantor as `recovering`](status-shows-recovering-and-succeeds.md)
@@ -343,6 +378,7 @@ Those are model-labelled.
 - [The first `share` after a restore deletes files with no word](first-share-after-restore-names-no-deletion.md)
 - [Going back to 0.5 lost a mirror's earlier versions](going-back-loses-earlier-versions.md)
 - [Going back to an earlier release publishes excluded files](going-back-publishes-excluded-files.md)
+- [In a group that release 0.6 restored, a stale folder undoes later work](group-restored-by-0-6-compares-bare-numbers.md)
 - [After a restore, a job takes back a confirmed edit while the mirror has yet to start](job-passes-over-a-stopped-mirrors-work.md)
 - [After a restore, a job takes back another owner's later edit](job-passes-over-an-owners-later-work.md)
 - [What a rehearsal's killed `get` wrote was published in the real group](killed-get-of-a-rehearsal-is-published.md)
@@ -355,6 +391,9 @@ Those are model-labelled.
 - [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
 - [`mirror list` forgets later work once its mirror publishes](publishers-later-work-is-not-listed.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
+- [A rehearsal's `prune` deletes the real store of a home that was moved](rehearsal-prunes-a-moved-homes-store.md)
+- [A rehearsal prunes a linked store from another machine, or right after an upgrade](rehearsal-prunes-a-store-with-no-known-home.md)
+- [A rehearsal's `prune` deletes the replaced files that release 0.6 kept](rehearsal-prunes-files-of-0-6.md)
 - [A rehearsal's `prune` deletes the files that real deliveries replaced](rehearsal-prunes-replaced-files.md)
 - [A rehearsal's `prune` or `unshare` deletes the real mirror's files](rehearsal-prunes-the-real-store.md)
 - [A folder that was last shared in a rehearsal is refused after a real restore](rehearsal-spoils-the-real-restore.md)
@@ -390,6 +429,7 @@ Those are model-labelled.
 - [After a restore, an owner was refused the deletion of its own file](restore-refuses-own-deletion.md)
 - [After a restore, a touched file made its version seem lost](restore-refuses-touched-version.md)
 - [After a restore, a relay stayed in the old group and looked well](restore-relay.md)
+- [A restore revives an exclude that had ended under release 0.6](restore-revives-an-exclude-of-0-6.md)
 - [A restore published a share that had been unshared before the backup](restore-revives-unshared.md)
 - [After a restore, a change of owners kept the former owner's `serve` from starting](restore-serve-refused.md)
 - [After a restore, a mirror could set aside work that had just been shared again](restore-stale-attempt-sets-aside.md)
@@ -408,6 +448,7 @@ Those are model-labelled.
 - [A second restore of one backup publishes a file that was withdrawn after it](second-restore-brings-back-a-withdrawn-file.md)
 - [Restoring the right backup after one that was too old lost a share's earlier versions](second-restore-loses-versions.md)
 - [After a restore, `share` advises deleting a mirror's only copy of later work](share-advises-deleting-later-work.md)
+- [`unshare` says that it freed a copy in a store of another group](unshare-counts-a-copy-that-stays.md)
 - [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
 - [After a restore, `grant --writes` succeeded before any `share`](writes-granted-before-the-first-share.md)
 
@@ -434,6 +475,7 @@ Those are model-labelled.
 - [A device never dialled again the one grantor that it could reach](slow-grantor-never-dialled-again.md)
 - [One dead name server of two hid a relay](slow-name-server-hides-relay.md)
 - [One dead name server of two stopped a group that was founded with DNS names](slow-name-server.md)
+- [A spare path's old handshake made a read wait](stale-spare-path-delays-a-read.md)
 - [A following mount on a grantor with a hung disk never heard of its revocation](stalled-grantor-hides-revocation.md)
 
 ### Publishing and excludes
@@ -443,6 +485,7 @@ Those are model-labelled.
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
+- [A job's deleted copies stay in the share, with exit 0](deleted-copies-stay-with-exit-0.md)
 - [A deleted duplicate makes a job's folder pass for emptied](deleted-duplicate-passes-for-an-emptying.md)
 - [On FUSE, a deleted file was published under a hidden name](deleted-file-is-published-as-hidden.md)
 - [A job's deleted file stays readable if its name has a digit](deleted-file-with-a-digit-stays.md)
@@ -482,6 +525,7 @@ Those are model-labelled.
 - [A job cannot replace its own subfolder with a link or a file](jobs-folder-cannot-become-a-file.md)
 - [A job's `.countdownignore` that loses a line exposes files unasked](jobs-ignore-file-exposes-unasked.md)
 - [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
+- [A job's watch deletes a frame that is equal to another](jobs-watch-deletes-an-equal-frame.md)
 - [`share` keeps a lost file that nobody has, and `get` then fails](kept-file-that-no-mirror-has.md)
 - [A kept `sky_4k.exr` deletes the last task's frames](kept-texture-deletes-the-last-task.md)
 - [After a restore, a late owner brings back an exclude that has ended](late-owner-brings-back-an-ended-exclude.md)
@@ -562,6 +606,7 @@ Those are model-labelled.
 - [After the upgrade, a folder published again what another owner had taken back](upgrade-publishes-withdrawn-file.md)
 - [After an upgrade, a job's folder could not redo its frame](upgrade-refuses-second-job.md)
 - [A step of the upgrade published private files](upgrade-step-publishes-private-files.md)
+- [A folder that release 0.6 shared again after an `unshare` brings back a withdrawn file](upgraded-folder-returns-a-withdrawn-file.md)
 - [A withdrawn file returns after an `unshare` or an exclude](withdrawn-file-returns-after-unshare.md)
 - [A withdrawn file returns with another mode or name, or from its owner's copy](withdrawn-file-returns-in-disguise.md)
 - [A withheld change stops every other owner](withheld-change-stops-other-owners.md)
@@ -585,6 +630,7 @@ Those are model-labelled.
 - [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
 - [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
 - [A file that was still open was published after a minute](rest-outweighs-open-writer.md)
+- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 - [A `touch` got half of another user's file published](second-close-publishes-half.md)
 - [A file's other name was published 10 s late](second-name-published-late.md)
 - [A file server's slow clock cut the rest to 3 s](slow-clock-publishes-half.md)
@@ -792,6 +838,7 @@ Those are model-labelled.
 - [Closing the terminal of `serve` forfeited 48 units](hang-up-forfeits.md)
 - [`/health` never answered on a peer or relay that started without a majority](health-at-start.md)
 - [A peer's `/health` passed while most grantors' disks hung](healthy-with-hung-disks.md)
+- [Reads behind a held window took 11 s to fail](held-window-outlasts-a-move.md)
 - [One huge folder was loaded again for each read](huge-folder-reloads.md)
 - [A peer whose task had died would have looked healthy](peer-ignores-dead-task.md)
 - [Jobs that were pinned to different versions killed their peer](pinned-versions-kill-peer.md)
@@ -801,6 +848,7 @@ Those are model-labelled.
 - [Files reached a reader and were in no line of the read log](read-log-misses-reads.md)
 - [A read log on a pipe can fail reads](read-log-pipe-fails-reads.md)
 - [A power cut lost far more of the read log than the last second](read-log-power-cut.md)
+- [Replies from the disk held their units behind a stuck one](revoked-stuck-reader-is-cut-off.md)
 - [A peer or a grantor could not start on a full disk](start-on-full-disk.md)
 - [A peer does not stop while its read log's pipe has no reader](stop-waits-for-pipe-reader.md)
 - [Strangers filled a peer, and members were turned away](strangers-fill-a-peer.md)
@@ -842,6 +890,7 @@ Those are model-labelled.
 - [One bad file stopped all hard links](bad-file-stops-links.md)
 - [A folder that caught up published the bytes that another owner had replaced](catching-up-publishes-replaced-bytes.md)
 - [A download that a colleague began lost its mode and time](colleagues-resume-loses-mode-and-time.md)
+- [A shot that is cut stops the update of the other shots](cut-shot-stops-an-update.md)
 - [A deep chain of folders overflowed the stack](deep-delete-crashes.md)
 - [`get --delete` deleted before all had arrived](delete-before-arrival.md)
 - [A deleted folder was not reported](dry-run-omits-folder.md)
@@ -889,6 +938,7 @@ Those are model-labelled.
 - [`--delete` never took a folder that had kept its old spelling](respelled-folder-stays.md)
 - [A download that was suspended blamed its peers](resumed-get-blames-peers.md)
 - [A resumed first download undoes the user's `chmod +x`](resumed-get-undoes-a-chmod.md)
+- [Root's `get --delete --replace` keeps a withdrawn file that it wrote itself](roots-get-keeps-a-withdrawn-file.md)
 - [`get --delete` accepted the served folder](served-folder-emptied.md)
 - [`get --delete --adopt` accepted one of the served folders](served-folder-not-refused.md)
 - [One slow mirror held up a download](slow-mirror-holds-get.md)
@@ -898,6 +948,7 @@ Those are model-labelled.
 - [Update fetches a renamed file](update-fetches-a-renamed-file.md)
 - [An update from a rootless container closes files to everyone else](update-in-a-container-shuts-all-out.md)
 - [An update opened a file to another group](update-opens-a-file-to-another-group.md)
+- [`get --delete --path` exits 0 without a path that the capability does not cover](update-passes-over-an-ungranted-path.md)
 - [An update opens a file to a user whose ACL entry was removed](update-restores-a-removed-acl.md)
 - [The upgrade's `get --adopt` left a file that had just left the share](upgrade-step-leaves-deleted-file.md)
 - [A copy of release 0.6 kept an executable bit that the share had dropped](upgraded-copy-stays-executable.md)
@@ -916,6 +967,7 @@ Those are model-labelled.
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
 - [`unmount --check` passes a mixed job if a folder holds two numbered sequences](check-misses-the-first-camera.md)
 - [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
+- [A copy into a job's output opens it to every user](copied-mode-opens-a-jobs-output.md)
 - [A crowded mount with no disk cache pays for blocks again](crowded-mount-pays-twice.md)
 - [Ctrl-C did not reach a job under `timeout`](ctrl-c-misses-job-under-timeout.md)
 - [Ctrl-C in a loop of jobs started the next one](ctrl-c-starts-the-next-job.md)
@@ -925,6 +977,7 @@ Those are model-labelled.
 - [`--expect` passed a folder with a link out of the grant](expect-passes-a-folder-with-dead-links.md)
 - [A leftover that failed quickly delivered half a file](failed-leftover-delivers-half.md)
 - [Helper script is missed](helper-script-is-missed.md)
+- [A job once missed the signal that `run` should pass on](job-misses-a-passed-signal.md)
 - [`run --at .` gave its command an empty folder](job-starts-below-its-mount.md)
 - [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
 - [A leftover writer was killed amid its file, and the part was delivered](killed-straggler-delivers-half.md)
@@ -998,6 +1051,7 @@ Those are model-labelled.
 
 ### Python
 
+- [`end_transaction` in another task can deliver nothing](another-tasks-end-delivers-nothing.md)
 - [One thread's failed transaction cancelled another's `put`](anothers-transaction-swallows-a-put.md)
 - [An unclosed pyarrow stream was delivered if a call or a return dropped it](arrow-stream-dropped-in-a-call-is-delivered.md)
 - [A block delivers the files of an inner transaction that failed](block-delivers-a-failed-inner-transaction.md)
@@ -1010,8 +1064,10 @@ Those are model-labelled.
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
 - [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
 - [A DuckDB query of Parquet now and then fails on a short read](duckdb-gets-a-short-read.md)
+- [DuckDB gave wrong sums through `simplecache::` and `filecache::`](duckdb-mixes-reads-of-a-cached-copy.md)
 - [DuckDB fails on Parquet through the Python package](duckdb-races-seek-and-read.md)
 - [A generator that was ended dropped its open file in silence](ended-generator-drops-its-file.md)
+- [A task that fails after `start_transaction` blocks later transactions](ended-task-blocks-all-transactions.md)
 - [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
 - [`sys.exit(0)` in a transaction dropped its files in silence](exit-zero-drops-a-transaction.md)
 - [`sys.exit(0)` in a block dropped the file in silence](exit-zero-drops-a-written-file.md)
@@ -1026,6 +1082,7 @@ Those are model-labelled.
 - [Generic takes a refusal for absence](generic-takes-a-refusal-for-absence.md)
 - [`glob` left out a file that every version had](glob-misses-renamed.md)
 - [A repeated read of a gzip file skipped bytes](gzip-read-skips-bytes.md)
+- [A transaction that another caller enters drops its files in silence](handed-transaction-drops-its-files.md)
 - [Idle open files kept Python from reading](idle-files-block-reads.md)
 - [Ignored sigchld hides a failed wait](ignored-sigchld-hides-a-failed-wait.md)
 - [An interrupted Python call lost its gateway](interrupted-python-call-loses-gateway.md)
@@ -1037,6 +1094,8 @@ Those are model-labelled.
 - [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
 - [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
+- [A transaction that another thread has replaced delivers what it rolls back](overtaken-rollback-delivers.md)
+- [A transaction on an object of its own cancels a write by URL](own-object-cancels-anothers-write.md)
 - [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
 - [Pillow took a refusal for the end of a TIFF](pillow-sees-a-short-stack.md)
 - [A pool's callbacks, and a transaction that spans its tasks, escape a cancellation](pools-work-escapes-a-transaction.md)
@@ -1045,6 +1104,7 @@ Those are model-labelled.
 - [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
 - [Python left out names with brackets](python-drops-names-with-brackets.md)
 - [Python's `get` failed in another user's folder](python-get-fails-in-group-folder.md)
+- [Python's `get` joins two files behind a descriptor](python-get-joins-files-in-a-descriptor.md)
 - [Python's `get` put two files under one name on exFAT](python-get-joins-names.md)
 - [Python's `get` kept links that led elsewhere in the copy](python-get-keeps-wrong-links.md)
 - [Python's `get` named a file before it was on disk](python-get-names-unsynced-file.md)
@@ -1075,6 +1135,7 @@ Those are model-labelled.
 - [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
 - [Four small wrong answers of Python and the gateway](small-wrong-answers.md)
 - [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
+- [A test failed when a renewal cut a gateway's reply short](test-misses-a-reply-cut-by-a-renewal.md)
 - [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 - [A failed transaction dropped another coroutine's file](transaction-cancels-another-coroutine.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
@@ -1085,7 +1146,6 @@ Those are model-labelled.
 - [A dropped text file replaced a confirmed one with a part](unclosed-text-file-is-delivered.md)
 - [Python's `walk` lost its version to the reads in its own loop](walk-fails-while-its-loop-reads.md)
 - [A class that wraps `fs.transaction` cannot end it](wrapped-transaction-cannot-end.md)
-- [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
 - [zarr 2 read zeros where the count had run out](zarr2-gives-zeros.md)
 - [zarr 2 still read zeros, or no attributes, at a refusal](zarr2-swallows-refusal.md)
 
@@ -1128,6 +1188,7 @@ Those are model-labelled.
 - [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
 - [A reader's long share fails deliveries](readers-long-share-fails-deliveries.md)
 - [`receive` ended paths in silence, and gave advice that did not work](receive-misled-its-owner.md)
+- [A receiver outlasts an `unshare` by release 0.6](receiver-outlasts-an-unshare-of-0-6.md)
 - [A damaged record was blamed on the writer's name, and the log named no path](receivers-faults-were-misreported.md)
 - [A refused `receive --folder` moved the deliveries all the same](refused-receive-moved-deliveries.md)
 - [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
@@ -1188,6 +1249,10 @@ Those are model-labelled.
 - [The portal's checksums and pages mishandled symbolic links](portal-mishandles-symbolic-links.md)
 - [A restarted portal refused to resume an unchanged file](portal-restart-refuses-resume.md)
 - [A download resumed in another version after the portal restarted](portal-resumes-in-other-version.md)
+- [`rclone copy` of a link exits 0 after 2,000 files of a folder](rclone-copies-one-page.md)
+- [An rclone mount that keeps to a version is refused after another rclone's listing](rclone-in-a-version-is-refused.md)
+- [A link that runs out makes rclone empty the files that it already has](rclone-stand-in-empties-a-copy.md)
+- [After a top-up, an rclone that sends no HEAD stays refused](rclone-stays-refused-after-a-top-up.md)
 - [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
 - [Removed portal never exits](removed-portal-never-exits.md)
 - [A renewal cut a link's downloads, or had it called revoked](renewal-breaks-a-link.md)

@@ -17,7 +17,9 @@ But each such refusal sent reads on to a peer that had not been asked yet, and t
 
 ## Fix
 
-For a second after such a refusal, a peer that has neither served nor refused lately counts as agreeing. That ends only reads which have already waited 9 s.
+For a second after such a refusal, a peer that has yet to serve or refuse the leaf counts as agreeing. That ends only reads which have already waited 9 s.
+
+The first form also counted a peer that had served nothing for a second. A tester's peers with disks of 2.5 s fit that, and refused more reads in some runs, though within the noise. So it was narrowed.
 
 ## Test
 

@@ -117,15 +117,14 @@ impl Leaf {
     }
 
     /// Whether every peer at which it has reads has last said that the window is on other peers.
-    /// Just after one has said so, a peer that has neither served nor refused lately counts as agreeing.
+    /// Just after one has said so, a peer that has yet to serve or refuse it counts as agreeing.
     pub fn is_window_held(&self, now: Instant) -> bool {
-        let is_recent = |at: Instant| now < at + MAX_STALL;
         let said_at = |it: &Lane| match it.refusal {
             Some((at, Refusal::WindowHeld(_))) => Some(at),
             _ => None,
         };
-        let was_just_said = self.lanes.iter().filter_map(said_at).any(is_recent);
-        let is_quiet = |it: &Lane| it.refusal.is_none() && !it.progress_at.is_some_and(is_recent);
+        let was_just_said = self.lanes.iter().filter_map(said_at).any(|at| now < at + MAX_STALL);
+        let is_quiet = |it: &Lane| it.refusal.is_none() && it.progress_at.is_none();
         let mut used = self.lanes.iter().filter(|it| it.reads() > 0).peekable();
         used.peek().is_some()
             && used.all(|it| said_at(it).is_some() || was_just_said && is_quiet(it))
@@ -259,7 +258,7 @@ mod tests {
         assert!(leaf.is_window_held(said + TICK));
         assert!(!leaf.is_window_held(said + MAX_STALL), "that word is old");
 
-        leaf.lane_mut(PeerId(1)).progress_at = Some(said);
-        assert!(!leaf.is_window_held(said + TICK), "the window is at this peer");
+        leaf.lane_mut(PeerId(1)).progress_at = Some(said - 3 * MAX_STALL);
+        assert!(!leaf.is_window_held(said + TICK), "the window may be at this peer's slow disk");
     }
 }
