@@ -2,7 +2,7 @@
 
 A model tested a5867cc4 on real processes, for 5cdd703d, 7791d095, 16d2ed21 and a988a18b. "Before" is the build from before those fixes.
 
-Three bugs showed: [a link deletes marked frames](bugs/link-deletes-marked-frames.md), [a watch leaves no record](bugs/watch-leaves-its-folder-no-record.md), and [`rm` fails after a save](bugs/rm-fails-after-a-save.md). The first two are worse than before.
+Three bugs showed: [a link deletes marked frames](bugs/link-deletes-marked-frames.md), [a watch leaves no record](bugs/watch-leaves-its-folder-no-record.md), and [`rm` fails after a save](bugs/rm-fails-beside-watch.md). The first two were worse than before, so the changes that caused them were undone.
 
 | Tried | Result |
 |---|---|

@@ -2,7 +2,7 @@
 
 | Lead | What was tried | Result |
 |---|---|---|
-| `rm -rf` fails beside a watch | The tester's script | It passed once, and later failed in half of its runs. [Now fixed](bugs/rm-fails-beside-watch.md) |
+| `rm -rf` fails beside a watch | The tester's script | It passed once, and later failed in half of its runs. [Still open](bugs/rm-fails-beside-watch.md) |
 | A publication fails if another owner publishes and prunes while it lists the newest version | Read only | `overtaken_or` makes the version again, for `share` as for `put` |
 | A refused `--allow-shrink` has forgotten the missing disk | Read only | `Library::confirm` forgets a disk, and runs only after a publication |
 | A watch publishes a frame that a power cut emptied | Read only | A watch syncs changed files by the same code as [a plain `share`](bugs/power-cut-publishes-empty-frame.md) |
@@ -13,7 +13,7 @@
 
 ## The testers' scripts that still fail
 
-The 82 scripts for publishing and for doubtful limits were run again. 73 passed. One more needs fsspec, and passes with it. `rm-fails-beside-watch` has since been mended. These seven remain, each with an expected failure:
+The 82 scripts for publishing and for doubtful limits were run again. 73 passed. One more needs fsspec, and passes with it. [`rm-fails-beside-watch`](bugs/rm-fails-beside-watch.md) fails in some runs. These seven remain too, each with an expected failure:
 
 | Script | Why it still fails | Open bug |
 |---|---|---|

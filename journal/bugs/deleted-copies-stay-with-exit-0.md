@@ -1,6 +1,6 @@
 # A job's deleted copies stay in the share, with exit 0
 
-Area: publishing. State: fixed.
+Area: publishing. State: open.
 
 ## Found by
 
@@ -16,14 +16,12 @@ An untouched file stands for only one lost copy. The other three counted as lost
 
 ## Fix
 
-A job whose equal `.done` marks go with its frames has the same events, so neither answer is safe. If the first row of the manual's table fits only because of lost copies of an untouched or renamed file, `share` now asks. No file is deleted without `--allow-shrink`.
+None. A job whose equal `.done` marks go with its frames has the same events, so neither deleting nor keeping is right for both. `share` names the files, and `--delete-unseen --path FILE` deletes each.
 
-Counting those copies neither as lost nor as kept was worked through. It changes no earlier story, but a job that deletes two other files with its copies would still have exited with 0.
+5cdd703d made `share` ask where the first row of the manual's table fitted only because of lost copies. That was taken back. A doubt protects less than the first row, so [a link or a standing `--allow-shrink` deleted the last task's frames](link-deletes-marked-frames.md). A sound question needs a new kind of row in the record, and an answer other than `--allow-shrink`.
 
-## Cost
-
-Two stories that stayed with exit 0 now stay with exit 2 until an answer: "one of many equal marks stays" and "one slate follows three". Release 0.6 lost the frames of both. Marks that each task writes anew raise no question.
+Counting those copies neither as lost nor as kept was worked through. It changes no earlier story, but a job that deletes two other files with its copies would still exit with 0.
 
 ## Test
 
-The three stories that begin with "copies go", in `tests/cli/slips_and_twins.rs`. They failed without the fix.
+`scripts/known-bugs/writes/deleted-copies-stay-with-exit-0.py` is expected to fail.

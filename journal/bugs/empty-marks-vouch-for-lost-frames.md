@@ -16,7 +16,7 @@ A job's folder kept an empty `.keep`, and lost its frames with their empty `.don
 
 ## Fix
 
-An untouched file stands for one deleted duplicate, as a new name does. That left [a job's deleted copies](deleted-copies-stay-with-exit-0.md) in the share with exit 0, so `share` now asks in both cases.
+An untouched file stands for one deleted duplicate, as a new name does. That leaves [a job's deleted copies](deleted-copies-stay-with-exit-0.md) in the share, with a note and exit 0. Release 0.6 deleted them.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A job's link deletes the last task's frames if they had empty marks
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -10,7 +10,7 @@ An independent tester of the fixes to `share` and serving.
 
 A job keeps an empty `.keep`, and replaces its folder `latest`, which has ten frames and their empty `.done` marks, with a link to its next task. `share --path` deletes all ten frames from the share, names them, and exits with 0. If the marks differ, it refuses and keeps the frames.
 
-docs/publishing.md says that such lost files stay, in doubt, and gives `--allow-revert` as the answer that deletes them.
+docs/publishing.md said that such lost files stay, in doubt, and gave `--allow-revert` as the answer that deletes them.
 
 In release 0.6 too: yes. The build before 5cdd703d kept the frames.
 
@@ -22,8 +22,10 @@ The same move lets a standing `--allow-shrink` delete the frames, with no link. 
 
 ## Fix
 
-None yet. A link should not win over a doubt for which `may_be_next_task` holds.
+That move is undone, which reopens [the bug that it was for](deleted-copies-stay-with-exit-0.md). Stopping only the link would have left the loss by `--allow-shrink`.
+
+By reading, the same commit also let a standing `--allow-revert` delete the frames below a link. That option now does so only if a `--path` names the link itself, as the refusal advises.
 
 ## Test
 
-`scripts/known-bugs/writes/link-deletes-marked-frames.py` is expected to fail. It showed in 3 of 3 runs, and its control passes.
+`a_jobs_marked_frames_outlast_a_link_and_its_standing_options` in `tests/cli/slips_and_twins.rs`. It replaces the tester's script, which showed the bug in 3 of 3 runs.

@@ -18,7 +18,7 @@ docs/publishing.md says that new work is always published. In release 0.6 too: y
 
 ## Fix
 
-Partial. The refusal's advice, `--allow-revert --path sh/latest`, was refused in the same way. It now publishes the link, and deletes and names the files below it, unless `--keep-deleted` is given.
+Partial. The refusal's advice, `--allow-revert --path sh/latest`, was refused in the same way. It now publishes the link, and deletes and names the files below it, unless `--keep-deleted` is given. The `--path` must name the link itself.
 
 The refusal stays, as the share cannot keep those files and have the link. Two ways round it were worked through, and not built:
 

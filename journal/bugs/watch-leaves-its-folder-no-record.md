@@ -1,6 +1,6 @@
 # A watch leaves its folder with no record, and a later deletion is not published
 
-Area: watching. State: open.
+Area: watching. State: fixed.
 
 ## Found by
 
@@ -16,14 +16,14 @@ In release 0.6 too: no. It came with 5cdd703d.
 
 ## Cause
 
-`is_going` in `proposal/concluding.rs` now holds for a round with no change. The record then lives only in the watch's memory, until the next new work.
+`is_going` in `proposal/concluding.rs` held for a round with no change. The record then lived only in the watch's memory, until the next new work.
 
 After `git clean -x`, which started no round, release 0.6 lost the record too.
 
 ## Fix
 
-None yet. The watch could write the record at a clean stop, and once the folder has been quiet for some seconds.
+That change is undone, so a round with no change writes the record again. [`rm -rf` beside a watch](rm-fails-beside-watch.md) is open again.
 
 ## Test
 
-`scripts/known-bugs/writes/watch-leaves-its-folder-no-record.py` is expected to fail. It showed in 3 of 3 runs, as did the real `rsync`, and its control passes.
+`a_watch_writes_a_removed_record_again_though_no_file_has_changed` in `tests/cli/job_folders.rs`. It replaces the tester's script, which showed the bug in 3 of 3 runs, as did the real `rsync`.

@@ -205,6 +205,24 @@ fn a_jobs_watch_takes_no_lost_frame_for_a_rename_of_an_equal_one() {
 }
 
 #[test]
+fn a_watch_writes_a_removed_record_again_though_no_file_has_changed() {
+    let cluster = with_a_scratch_folder();
+    let admin = cluster.admin();
+    admin.ok(&share("reel --wait"));
+    let watch = admin.start(&share("reel --watch"));
+    shell(&cluster, "mv reel/.countdown removed; chmod 700 reel");
+    eventually("the record is back", || {
+        let heads = cluster.command("find").args(["reel", "-name", "head"]).output().unwrap();
+        (!heads.stdout.is_empty()).then_some(())
+    });
+    admin.ok(&share("job --path sh --wait"));
+    drop(watch);
+    shell(&cluster, "rm reel/1");
+    admin.ok(&share("reel"));
+    assert_eq!(cluster.agent(1).run(&format!("cat {} 1", cluster.grant(9))).code, 3);
+}
+
+#[test]
 fn a_jobs_watch_publishes_a_deletion_if_there_is_no_mirror() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("plate", 9)]);

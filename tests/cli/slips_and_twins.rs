@@ -77,25 +77,7 @@ fn in_a_jobs_folder_that_adds_files() {
             "one of many equal marks stays",
             "2 3 0.done-mark 1.done-mark 2.done-mark 3.done-mark",
             "rm [1-3]*; w 4",
-            Asks,
-        ),
-        (
-            "copies go beside a new frame",
-            "; for it in a b c d; do cp 1 $it; done",
-            "rm 1 a b c; w 2",
-            Asks,
-        ),
-        (
-            "copies go beside a retake",
-            "log; for it in a b c d; do cp 1 $it; done",
-            "rm 1 a b c; e log",
-            Asks,
-        ),
-        (
-            "copies go, and the last is renamed",
-            "; for it in a b c; do cp 1 $it; done",
-            "rm 1 a b; mv c d; w 2",
-            Asks,
+            Stays,
         ),
         ("each task has its marks", "2 1.done-mark 2.done-mark", "rm *; w 3 3.done-mark", Stays),
         (
@@ -115,7 +97,7 @@ fn in_a_jobs_folder_that_adds_files() {
         ("a lone frame beside a texture", "sky_4k", "rm 1; w 2", Asks),
         ("a lone black frame follows another", "scene", "cp 1 2; rm 1", Asks),
         ("a deletion beside a new frame", "f.1.exr f.2.exr", "rm 1; w f.3.exr", Asks),
-        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Asks),
+        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Stays),
         ("a rename beside a new frame", "2", "mv 1 3; w 4", Goes),
     ];
     play(" --path sh", " --path sh", &stories);
@@ -219,6 +201,27 @@ fn a_link_replaces_most_of_a_jobs_files_if_the_refusals_advice_is_followed() {
     admin.ok(&format!("{line}/latest --allow-revert"));
     admin.ok(line);
     assert_eq!(cluster.agent(1).ok(&format!("cat {} a/latest/6", cluster.grant(9))), "v2/6");
+}
+
+#[test]
+fn a_jobs_marked_frames_outlast_a_link_and_its_standing_options() {
+    let cluster = shared_with(" --path a --path b");
+    let (admin, line) = (cluster.admin(), "share reel --name reel --path sh");
+    let work =
+        |script| shell(&cluster, &format!("{VERBS}\nmkdir -p reel/sh; cd reel/sh; {script}"));
+    work("w 0.done-mark; for it in 1 2 3 4; do w latest/$it latest/$it.done-mark; done");
+    admin.ok(&format!("{line} --wait"));
+    let cap = admin.ok("grant reel --to agent-1 --reads 99 --follow");
+    let frame = || cluster.agent(1).ok(&format!("cat {cap} sh/latest/1"));
+
+    work("rm -r latest; w v2/5; ln -s v2 latest");
+    for option in ["", " --allow-shrink", " --allow-revert"] {
+        admin.refused(2, &format!("{line}{option}"));
+        assert_eq!(frame(), "latest/1", "{option}");
+    }
+    work("rm latest");
+    admin.ok(&format!("{line} --allow-shrink"));
+    assert_eq!(frame(), "latest/1");
 }
 
 #[test]

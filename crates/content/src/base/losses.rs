@@ -43,8 +43,6 @@ pub(crate) struct Tally {
     edited: usize,
     /// The files whose name and bytes have both gone.
     lost: usize,
-    /// Those of them that were further copies of a file that is untouched, or only renamed.
-    lost_copies: usize,
     /// Whether a name has gone, and whether one has come, by anything but a rename.
     has_deletion: bool,
     pub has_addition: bool,
@@ -94,9 +92,6 @@ impl Tally {
             let content = State::content(it.folder).filter(|content| gone.contains(content));
             content.filter(|_| it.folder == it.base() && is_untouched(path))
         }));
-        let untouched = HashSet::<_>::from_iter(within.iter().filter_map(|(path, it)| {
-            State::content(it.base()).filter(|content| gone.contains(content) && is_untouched(path))
-        }));
         within.sort_by_cached_key(|(path, it)| Reverse(it.is_gone().then(|| is_untouched(path))));
         let (mut tally, mut new_names, mut renames) = (Self::default(), 0, 0);
         for (path, sides) in within {
@@ -112,9 +107,7 @@ impl Tally {
             let is_duplicate = is_gone && !is_same && duplicated.remove(&content);
             tally.same += usize::from(is_same || is_duplicate);
             tally.edited += usize::from(!is_same && !sides.is_gone());
-            let is_lost = !is_same && is_gone && !is_duplicate;
-            tally.lost += usize::from(is_lost);
-            tally.lost_copies += usize::from(is_lost && untouched.contains(&content));
+            tally.lost += usize::from(!is_same && is_gone && !is_duplicate);
             if is_gone && is_same && is_untouched(path) {
                 renames += 1;
             } else {
@@ -134,17 +127,11 @@ impl Losses {
     /// For one `--path`, which has this `tally`. A count can spare a file, but never deletes one.
     pub fn fate(self, tally: Tally, deletions: &Deletions) -> Fate {
         let Self { is_a_jobs, is_whole, was_reset, has_untouched_file, has_lost_most } = self;
-        let may_be_next_task =
-            is_a_jobs && !is_whole && tally.has_new_bytes && tally.excess_of_lost(true) > 0;
-        // Equal marks that went with their frames look just like copies that were tidied away.
         let is_next_task =
-            may_be_next_task && tally.lost - tally.lost_copies > tally.same + tally.lost_copies;
+            is_a_jobs && !is_whole && tally.has_new_bytes && tally.excess_of_lost(true) > 0;
         let is_emptied = has_lost_most && !has_untouched_file;
-        let may_be_a_slip = may_be_next_task
-            || was_reset
-            || has_lost_most
-            || !has_untouched_file
-            || (is_a_jobs && tally.has_addition);
+        let may_be_a_slip =
+            was_reset || has_lost_most || !has_untouched_file || (is_a_jobs && tally.has_addition);
         if is_next_task || *deletions == Deletions::Kept {
             Fate::Kept
         } else if deletions.are_trusted() || !tally.has_deletion || !may_be_a_slip {

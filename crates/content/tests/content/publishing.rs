@@ -535,10 +535,9 @@ fn a_watch_makes_no_new_record_in_a_folder_that_is_being_deleted() {
     let mut show = Show::of("a=1 b=1 c=1");
     for (edits, has_record) in [
         ("a=2", true),
-        (".countdown=", false),
+        (".countdown=", true),
         ("a=2", true),
         (".countdown= a=", false),
-        ("b=", false),
         ("b=", false),
         ("a=2", true),
     ] {

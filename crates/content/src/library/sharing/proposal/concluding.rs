@@ -30,17 +30,10 @@ impl Comparison<'_> {
         let has_new_work = self.has_new_work();
         add_other_modes(&mut merge, scan);
         let doubtful_if_old = self.new_files_of_an_old_copy(run, &merge, only, newest);
-        let is_untouched = || {
-            let last = self.head.last.and_then(|it| run.version(it));
-            last.is_some_and(|it| unchanged::serves_all(&it, run, scan))
-        };
-        // A watch writes no new record in a folder that `rm -rf` may be at work on.
         let is_going = self.others != Others::Required
             && self.publishing.last_record.read().is_some()
-            && merge.changes.iter().all(Change::is_a_deletion)
-            && (!merge.changes.is_empty() || is_untouched());
-        let adds_nothing =
-            self.publishing.is_by_another && merge.changes.is_empty() && is_untouched();
+            && !merge.changes.is_empty()
+            && merge.changes.iter().all(Change::is_a_deletion);
         let continues = self.continued_version();
         let former = self.rows_of_former_files(&merge, is_whole);
         merge.before = self
@@ -73,7 +66,13 @@ impl Comparison<'_> {
             continues,
             withdrawn_outside: Vec::new(),
             doubtful_if_old,
-            adds_nothing,
+            adds_nothing: self.publishing.is_by_another
+                && merge.changes.is_empty()
+                && self
+                    .head
+                    .last
+                    .and_then(|it| run.version(it))
+                    .is_some_and(|it| unchanged::serves_all(&it, run, scan)),
             record: self.record,
             writes_record: !is_going,
             others: self.others,

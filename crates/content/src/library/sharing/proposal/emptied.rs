@@ -26,13 +26,15 @@ impl Comparison<'_> {
                     || copy().is_none_or(|it| !it.is_gone(path)))
         };
         for (item, fate) in self.sparing_fates((run, scan), only)? {
-            // The file or link that has taken a folder's name wins over a doubt, or if it is told to.
-            let may_replace = fate == Fate::InDoubt
-                || (publishing.allowed.revert && publishing.deletions != Deletions::Kept);
+            // The file or link that has taken a folder's name wins over a doubt, or if it is named.
+            let may_revert = publishing.allowed.revert && publishing.deletions != Deletions::Kept;
+            let may_replace = |path: &SharePath| {
+                fate == Fate::InDoubt || (may_revert && item.paths().contains(path))
+            };
             let is_replaced = |it: &Sides| {
                 it.base() == Some(State::Folder) && State::content(it.folder).is_some()
             };
-            let replaced = self.paths.iter().filter(|it| may_replace && is_replaced(it.1));
+            let replaced = self.paths.iter().filter(|it| is_replaced(it.1) && may_replace(it.0));
             let replaced = Vec::from_iter(replaced.map(|it| it.0.clone()));
             // A file that no other device holds is not spared, as nobody could read it.
             let spared = base::spare(&mut self.paths, |path, sides| {
