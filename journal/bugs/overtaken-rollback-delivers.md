@@ -1,6 +1,6 @@
 # A transaction that another thread has replaced delivers what it rolls back
 
-Area: python. State: fixed.
+Area: python. State: open.
 
 ## Found by
 
@@ -27,3 +27,4 @@ A first version raised after a caller's own second start too. Release 0.6 does n
 ## Test
 
 The stories `an_overtaken_rollback`, `a_rollback_during_anothers_start` and `a_rollback_after_a_second_start` in `python/tests/test_transactions.py`.
+`test_a_transaction_that_another_thread_has_replaced_still_holds_its_files` is expected to fail.

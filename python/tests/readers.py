@@ -134,7 +134,8 @@ def fetch(url: str, method: str = "GET") -> bytes | str:
         return fetch_once(urllib.request.Request(url, method=method))
     except http.client.IncompleteRead as cut:
         # A refusal that comes after the headers cuts the reply short. The rest must get its status.
-        rest = urllib.request.Request(url, headers={"Range": f"bytes={len(cut.partial)}-"})
+        assert not cut.partial, "each of these files is one block"
+        rest = urllib.request.Request(url, headers={"Range": "bytes=0-"})
         assert isinstance(outcome := fetch_once(rest), str)
         return outcome
 

@@ -514,6 +514,16 @@ def test_a_transaction_holds_a_write_by_url_with_a_keyword(
     assert "keyword" not in write.arrived()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overtaken-rollback-delivers")
+@pytest.mark.filterwarnings("ignore:a transaction was cancelled")
+def test_a_transaction_that_another_thread_has_replaced_still_holds_its_files(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    with suppress(ValueError):
+        an_overtaken_rollback(fs, write := Write(fs, f"{writer}/out", source / "out"))
+    assert "failed" not in write.arrived()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="transaction-cancels-anothers-write")
 @pytest.mark.filterwarnings("ignore:a transaction was cancelled")
 def test_a_failed_transaction_leaves_what_an_unrelated_thread_writes(

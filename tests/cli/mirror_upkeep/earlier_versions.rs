@@ -546,6 +546,8 @@ fn a_missed_version_waits_for_its_stopped_source_though_another_mirror_answers()
     add_a_mirror_that_lacks_version_2(&cluster);
     cluster.restart("peer-1");
     cluster.admin().ok("mirror add reel --to peer-1");
+    // It would fetch that version too, and be counted.
+    cluster.stop("peer-2");
     cluster.restart("admin");
     eventually("it holds version 2", || (copies(&cluster)[1] == 1).then_some(()));
 }
