@@ -50,8 +50,8 @@ Those are model-labelled.
 ### Publishing and excludes
 
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
+- [A job's deleted copies stay in the share, with exit 0](deleted-copies-stay-with-exit-0.md)
 - [An old draft undoes a fix that release 0.6 fetched](draft-undoes-a-fix-that-0-6-fetched.md)
-- [A job's link deletes the last task's frames if they had empty marks](link-deletes-marked-frames.md)
 - [A moved folder of release 0.6 cannot undo its own deletion](moved-folder-of-0-6-cannot-undo.md)
 - [A job cannot replace the folder that has most of its files with a link](next-task-cannot-link-its-folder.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
@@ -66,8 +66,7 @@ Those are model-labelled.
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
 - [Half of a file is published if its writer cannot be seen](reopened-file-published-half.md)
-- [`rm -rf` of a watched folder can fail just after a save](rm-fails-after-a-save.md)
-- [A watch leaves its folder with no record, and a later deletion is not published](watch-leaves-its-folder-no-record.md)
+- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 
 ### Full mirrors
 
@@ -136,6 +135,7 @@ Those are model-labelled.
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
 - [A Python lender's loan stays live if its machine is lost](lost-lender-keeps-its-loan.md)
+- [A transaction that another thread has replaced delivers what it rolls back](overtaken-rollback-delivers.md)
 - [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
 - [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
@@ -485,7 +485,6 @@ Those are model-labelled.
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
-- [A job's deleted copies stay in the share, with exit 0](deleted-copies-stay-with-exit-0.md)
 - [A deleted duplicate makes a job's folder pass for emptied](deleted-duplicate-passes-for-an-emptying.md)
 - [On FUSE, a deleted file was published under a hidden name](deleted-file-is-published-as-hidden.md)
 - [A job's deleted file stays readable if its name has a digit](deleted-file-with-a-digit-stays.md)
@@ -531,6 +530,7 @@ Those are model-labelled.
 - [After a restore, a late owner brings back an exclude that has ended](late-owner-brings-back-an-ended-exclude.md)
 - [A later task's black frame is refused as withdrawn](later-black-frame-is-refused.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
+- [A job's link deletes the last task's frames if they had empty marks](link-deletes-marked-frames.md)
 - [Lost node blocks its retry](lost-node-blocks-its-retry.md)
 - [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
 - [A change through a mapping was never published from tmpfs](mapped-edit-on-tmpfs.md)
@@ -630,7 +630,6 @@ Those are model-labelled.
 - [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
 - [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
 - [A file that was still open was published after a minute](rest-outweighs-open-writer.md)
-- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 - [A `touch` got half of another user's file published](second-close-publishes-half.md)
 - [A file's other name was published 10 s late](second-name-published-late.md)
 - [A file server's slow clock cut the rest to 3 s](slow-clock-publishes-half.md)
@@ -642,6 +641,7 @@ Those are model-labelled.
 - [A watch ended when its folder was swapped for an edited copy](watch-ends-at-swap.md)
 - [A watch exited on a passing fault, and nothing showed it](watch-exits-on-fault.md)
 - [A watch kept a file in the share that another machine had deleted](watch-keeps-deleted-file-on-nfs.md)
+- [A watch leaves its folder with no record, and a later deletion is not published](watch-leaves-its-folder-no-record.md)
 - [A watch never published a frame that another machine wrote into a new folder](watch-misses-frame-in-new-folder.md)
 - [A watch missed the loss of a disk that was filled after it began](watch-misses-lost-disk.md)
 - [A watch overwrote another owner's change if a save took a second](watch-overwrites-other-owner.md)
@@ -1094,7 +1094,6 @@ Those are model-labelled.
 - [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
 - [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
-- [A transaction that another thread has replaced delivers what it rolls back](overtaken-rollback-delivers.md)
 - [A transaction on an object of its own cancels a write by URL](own-object-cancels-anothers-write.md)
 - [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
 - [Pillow took a refusal for the end of a TIFF](pillow-sees-a-short-stack.md)
@@ -1294,5 +1293,6 @@ Those are model-labelled.
 - [The simulation's liar lied after the storm](simulated-liar-outlasts-the-storm.md)
 - [The simulation missed its planted "acknowledge before the write"](simulation-misses-early-acknowledgement.md)
 - [The simulation appointed a mirror before its unanswered dismissal took effect](simulation-outruns-a-dismissal.md)
+- [A test waited for exactly one copy, while two mirrors fetched](test-counts-a-second-mirrors-copy.md)
 - [A test granted a whole share that had lost a file](test-grants-a-share-with-a-lost-file.md)
 - [A test needs `share` to end within 2 s](test-outlasts-the-wait-for-a-version.md)
