@@ -18,8 +18,18 @@ The check in `proposal/withdrawn.rs` needs `Standing::Fetched`, and every row of
 
 ## Fix
 
-None was built. In a folder that release 0.6 both fetched and shared, no row says which of the two wrote it. Taking every row for fetched would refuse a sole owner's own drafts, which the manual allows. Only a folder that was never shared could be told apart. Run `get --delete` once in each owner's copy after the upgrade.
+Only a folder's first `share` is mended: until a folder has been shared, every row of its record counts as fetched. That also covers a copy of a mirror's `newest` tree, which had the same bug with no upgrade. The rows are not rewritten, so the bug stays for a folder that has been shared, before the upgrade or since. No row of such a folder says whether a fetch or a `share` wrote it.
+
+| A row also counts as fetched if | What was seen, in one run each |
+|---|---|
+| Another device has published the newest version | It also mended a folder that release 0.6 had shared. But it refused an owner's draft of its own file once another owner had published any other file, with no upgrade too. Taken back |
+| The folder has no last version, and its origin is recorded | It refused a sole owner's own draft in a folder that had lost its record. Taken back |
+| The folder has no last version, and no row stands in for a lost record | Taken |
+
+Run `get --delete` once in each owner's copy after the upgrade.
 
 ## Test
 
-`scripts/known-bugs/operator/draft-undoes-a-fix-that-0-6-fetched.py` is expected to fail. It is skipped unless `OLD_PROGRAM` names release 0.6.
+`scripts/known-bugs/operator/draft-undoes-a-fix-that-0-6-fetched.py` is expected to fail. It is skipped unless `OLD_PROGRAM` names release 0.6. Its folder is now shared once before the draft.
+
+`a_draft_does_not_replace_a_fix_in_the_first_share_of_a_copy_of_a_mirrors_tree` in `tests/cli/fetched_copies.rs` shows the mended part.

@@ -16,7 +16,16 @@ An adopted folder is the mirror's copy, and `mirror add` does not ask whether th
 
 ## Fix
 
-None. No file can outlast its deletion without a second copy, and a peer adopts a folder so as to have none. These were weighed, and not built:
+None has stayed. No file can outlast its deletion without a second copy, and a peer adopts a folder so as to have none.
+
+One was built and taken back: `mirror add` ended with the wait of `share --wait`, for each folder that its home had shared. The script passed, and ordinary work became worse. In one run each, a peer had adopted the shared folder, which held 6 MiB:
+
+| The adopter's home | Release 0.6, and without the change | With it |
+|---|---|---|
+| Has room | Exit 0, and a store of 12 KiB | Exit 0, and a store of 6,164 KiB |
+| Has 8 MiB for stores | Exit 0 | Exit 6 |
+
+Two of the five tests in `adopted_sources.rs` failed too. The options, of which only the first was built:
 
 | If the adopted file is the original | Why not |
 |---|---|

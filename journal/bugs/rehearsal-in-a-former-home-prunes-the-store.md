@@ -18,7 +18,24 @@ docs/backups.md says to rehearse in a copy of the home, and that the copy change
 
 ## Fix
 
-None was built. Naming the home that served last would give the store to a rehearsal's copy that had once served before its restore. Recording every such home would end both cases, but a real restore would then be refused while a former home exists. There was no time to test that. Delete the home that a move has left.
+One was built and taken back. The store's record named the first home, and also the home that had served last. The store passed to a new group only if those two were in the same group, or the last was gone. That took about 20 lines. The script passed, as did the tests of rehearsals.
+
+In each case a home was copied, and the copy then served. One run each, unless a count is given:
+
+| What follows | Without the change | With it |
+|---|---|---|
+| A rehearsal in the first home, after one move or two | The version is lost | It is kept |
+| A rehearsal in the copy | It is kept in 8 of 8 | **It is lost in 3 of 8** |
+| A real restore in the first home, which has served again | Exit 0 | Exit 0 |
+| The same, if it has not served again | Exit 0 | **`share --wait` exits with 6** |
+| The same, and the copy was deleted | Exit 0 | **Exit 6** |
+| A real restore in the copy, while the first home exists | Exit 6 | Exit 6 |
+
+The new loss came from the record: it named only one home after 3 of 16 starts of the copy. By the code, two of a mirror's threads record the home at once, and one reads the file while the other has emptied it. That would also explain the refusal after the copy's deletion. Replacing the file by a rename should end both, and was not built.
+
+The other refusal would stay. Those steps leave the same homes and store as the bug's, so a rule that goes by the store's record must refuse both or neither. It names a way out, so it may be the better side of that trade.
+
+Delete the home that a move has left.
 
 ## Test
 

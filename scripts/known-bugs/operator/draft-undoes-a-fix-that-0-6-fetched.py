@@ -1,7 +1,8 @@
 """After the upgrade, an old draft replaces another owner's fix in a folder that release 0.6 fetched.
 
-The folder fetches the fix with `get --delete`. A draft that is dated years before it is then put back.
-It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new program.
+The folder fetches the fix with `get --delete`, and is shared once. A draft that is dated years before
+the fix is then put back. It needs release 0.6 in OLD_PROGRAM.
+`--control` plays it all with the new program.
 """
 
 import os
@@ -22,6 +23,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.fetch("laptop", "copy", "--delete")
     site.upgrade()
     site.leader()
+    site.shared("laptop", "copy")
 
     os.utime(site.write("copy", {"cut": "an old draft"}) / "cut", (1e9, 1e9))
     shared = site.share("laptop", "copy")

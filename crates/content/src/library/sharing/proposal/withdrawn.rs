@@ -101,13 +101,17 @@ impl Comparison<'_> {
         (run, scan): (&Run, &Scan),
         newest: Option<&StoredVersion>,
     ) -> Result<(), Refusal> {
+        // Neither release 0.6 nor a mirror's tree marks rows as fetched. Until a folder is shared, all
+        // are, unless they stand in for a lost record.
+        let has_only_fetched = self.head.last.is_none() && self.imported.is_empty();
+        let is_fetched = |it| it == Standing::Fetched || (has_only_fetched && it == Standing::Sure);
         let mut drafts = Vec::new();
         for item in scan.files() {
             let Some(sides) = self.paths.get_mut(&item.path) else { continue };
             let entry = item.copy.as_ref().map(|it| it.entry);
             let with_other_mode =
                 entry.map(|it| State::of_file(it.hash, !it.attributes.executable));
-            if sides.recorded.standing != Standing::Fetched
+            if !is_fetched(sides.recorded.standing)
                 || with_other_mode.is_some_and(|it| Some(it) == sides.newest)
                 || sides.folder == sides.newest
                 || sides.base() != sides.newest
