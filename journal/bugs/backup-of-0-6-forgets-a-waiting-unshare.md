@@ -16,7 +16,18 @@ That release's backup dropped the appointments of an ended share.
 
 ## Fix
 
-None. The file lacks the fact, and the restored group cannot tell this mirror from one that was dismissed, whose copy must stay. Having `unshare` ask every peer [was tried and failed](restore-forgets-a-waiting-unshare.md). Make a new backup after the upgrade, or delete `HOME/mirrors/SHARE` on that peer.
+None. One was built and taken back.
+
+The backup's audit trail still has the rows of appointments. In the attempt, a restore from format 7 appointed again each mirror of an ended share that the trail showed appointed and not dismissed. It took 25 lines. The script then passed 3 of 3, and a dismissed mirror kept its copy.
+
+Two neighbouring cases still kept the copy after an `unshare` that exited with 0:
+
+- The mirror was a former publisher, which has no row of an appointment. Its row of a publication could stand in; that was not built.
+- The mirror was appointed before an earlier restore. A restore drops the appointments of untrusted devices and writes no row for them, so earlier rows prove nothing.
+
+Nothing was seen to become worse. It was taken back because it mends only a part, and lets a guess from the trail delete what may be a last copy. Having `unshare` ask every peer [failed too](restore-forgets-a-waiting-unshare.md).
+
+Make a new backup after the upgrade, or delete `HOME/mirrors/SHARE` on that peer.
 
 ## Test
 

@@ -18,7 +18,7 @@ An owner grants to a dispatcher, is delegated one read of that, and tops its own
 
 ## Fix
 
-An issuer's top-up of a child of its grant is recorded if that child is held by the issuer or by a team. The rule that takes top-ups back then finds it. Release 0.6 recorded none, so those that were made before the upgrade stay.
+An issuer's top-up of a child of its grant is recorded if that child is held by the issuer or by a team. The rule that takes top-ups back then finds it. Release 0.6 recorded none, so [the upgrade finds them in the trail](top-up-of-0-6-outlasts-its-owner.md).
 
 ## Test
 

@@ -18,7 +18,11 @@ docs/pruning.md says: "If the publisher is lost, remove that device, and the kep
 
 ## Fix
 
-None yet.
+None is possible from what release 0.6 stored. To count a version again, the ledger needs its root, its number of files and its size. A prune of format 7 drops the version from the mirror's copies and from the share's history. The audit row of a publication has none of the three, and a mirror's report has only the version's number. Only the root may remain, in a mirror's old capability.
+
+Two histories of format 7 were played on the ledger, which differed only in the files and the size of version 1. A mirror held that version. After the upgrade their snapshots differed. With `prune --keep 1` before it, they were equal byte for byte.
+
+So the mirror would have to report the version itself. That needs a new command on the wire, and trust in a mirror's word on what was published. It was not built. The files stay in `HOME/mirrors/SHARE/newest` on the mirror.
 
 ## Test
 

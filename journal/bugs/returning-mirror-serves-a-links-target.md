@@ -16,13 +16,24 @@ In release 0.6 too: yes, as that follows no link in an earlier version.
 
 ## Cause
 
-`targets_unless_gone` in `src/commands/spelling.rs` takes a version that no appointed peer has for gone. A dismissed mirror keeps it on disk, and the grant stays live meanwhile.
+`add_targets` in `src/commands/spelling.rs` takes a version that no appointed peer has for gone. A dismissed mirror keeps it on disk, and the grant stays live meanwhile.
 
 ## Fix
 
-None. A version [that has a mirror](unmirrored-link-keeps-its-target.md) no longer counts as gone, and the script still fails after that change.
+None. One was built and taken back.
 
-The grantors show a version whose mirror was dismissed just as one whose only peer is lost for good. Exiting with 6 for both would fail every `revoke --path` after a lost server, until its old grants are revoked. `a_grant_of_a_version_that_is_lost_for_good_fails_no_revocation_by_path` forbids that, so it was not built. Telling them apart needs a new field on the wire. Repeat the revocation after `mirror add`.
+The ledger remembers what a dismissed mirror held, but `KeptVersion` shows such a version just as one whose only peer is lost for good. The attempt set `is_lost` for it too, and had `add_targets` fail for a lost version. The script then passed 3 of 3, with exit 6.
+
+It broke the retirement of a mirror. A first publisher was removed, its mirror was dismissed and replaced, and one grant still pinned version 1:
+
+| Command | Before, and in release 0.6 | With the attempt |
+|---|---|---|
+| `revoke --share --path` of an unrelated plain file | Exit 0 | Exit 6 |
+| `mirror verify` | Exit 0, with a note | Exit 6, and points to a mirror's log |
+
+A new field on the wire would spare `mirror verify`, but not the revocation: nothing records whether a dismissed mirror will return. Replacing a mirror while the publisher serves was not affected.
+
+Repeat the revocation after `mirror add`.
 
 ## Test
 

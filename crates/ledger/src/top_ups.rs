@@ -192,6 +192,20 @@ impl Ledger {
         }
     }
 
+    /// Format 7 recorded nothing that an issuer added under its own grant.
+    pub(crate) fn index_issuers_top_ups(&mut self) {
+        for (action, is_reads) in [(AuditAction::ToppedUp, true), (AuditAction::LeavesAdded, false)]
+        {
+            for (by, slot, added) in self.additions_in_trail(action) {
+                let grant = self.caps.lineage(slot).last().unwrap_or(slot);
+                if self.issuers.of(grant) == Some(by) {
+                    let (reads, leaves) = if is_reads { (added, 0) } else { (0, added as u32) };
+                    self.note_top_up(by, slot, reads, leaves);
+                }
+            }
+        }
+    }
+
     /// Who added how many, and to which capability as it stands now.
     fn additions_in_trail(&self, action: AuditAction) -> Vec<(DeviceRef, Slot, u64)> {
         let rows = self.audit.rows_from(0).filter(|(_, row)| row.action == action);

@@ -2,7 +2,7 @@
 //! of an unshared share.
 
 use countdown_ledger::Request;
-use countdown_model::command::RequestId;
+use countdown_model::command::{Issue, RequestId};
 
 use super::roles::{apply, join, publish, under_format};
 use super::*;
@@ -78,4 +78,36 @@ fn a_receiver_that_outlasted_an_unshare_by_release_0_6_ends_when_the_name_is_sha
         world.ok("admin", publish(2));
         assert_eq!(world.ask("ann", receive()).is_ok(), was_unshared);
     }
+}
+
+#[test]
+fn a_former_owner_loses_what_it_added_under_its_own_grant_in_release_0_6_and_no_more() {
+    let mut history = ["ann", "bob", "cy"].map(join).concat();
+    let start =
+        [publish(1), change_owners(&["ann"], &[]), add_team("crew", None), add_member("ann")];
+    history.extend(start.map(|it| ("admin", it)));
+    let mut issued = |by, command| {
+        history.push((by, command));
+        let Some(Done::Issued(ids)) = under_format(7, &history).1.pop() else { panic!() };
+        ids[0]
+    };
+    let [own, others] = ["ann", "admin"]
+        .map(|by| issued(by, grant(Issue { leaves: Some(99), ..issue(&["cy"], 1000) })));
+    let to = |holder| issue(&[holder], 1);
+    let children = [(own, to("ann")), (own, to_crew(1, 1)), (own, to("bob")), (others, to("ann"))]
+        .map(|(parent, to)| {
+            let issue = Issue { leaves: Some(1), ..to };
+            issued("cy", Command::Delegate { parent, issue, pooled: false })
+        });
+    for cap in children {
+        let more = Command::TopUpOfKind { cap, units: 100, leaves: Some(5), writes: false };
+        history.extend([("ann", more), ("cy", Command::TopUp { cap, reads: 10 })]);
+    }
+
+    let mut world = World::on(under_format(7, &history).0);
+    let left =
+        |world: &World| children.map(|it| (world.show(it).units.free, world.show(it).leaves));
+    assert_eq!(left(&world), [(111, 6); 4]);
+    world.ok("admin", remove_owner("ann", false));
+    assert_eq!(left(&world), [(11, 1), (11, 1), (111, 6), (11, 1)]);
 }
