@@ -23,7 +23,6 @@ Those are model-labelled.
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
 - [`revoke --path` of a link spares a grant whose version has no mirror for the moment](returning-mirror-serves-a-links-target.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
-- [A top-up from release 0.6 outlasts its owner](top-up-of-0-6-outlasts-its-owner.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
 
 ### Counts, windows and refills
@@ -274,6 +273,7 @@ Those are model-labelled.
 - [Taking a member out dismisses it as a manager, in silence](taking-out-dismisses-a-manager-in-silence.md)
 - [Team read does not wait for confirmation](team-read-does-not-wait-for-confirmation.md)
 - [A team's wait misses a member that has just left](team-wait-misses-earlier-leaver.md)
+- [A top-up from release 0.6 outlasts its owner](top-up-of-0-6-outlasts-its-owner.md)
 - [A co-owner's top-up of another owner's grant outlasted its removal](top-up-outlasts-its-owner.md)
 - [A mistyped `revoke --path` passed when it was repeated](typo-passes-second-time.md)
 - [Unconfirmed loan is called live](unconfirmed-loan-is-called-live.md)
