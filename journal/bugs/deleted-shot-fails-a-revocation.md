@@ -10,7 +10,7 @@ An independent tester of the last fixes.
 
 A mirror holds shots by name, one shot is deleted, and the publisher is removed. `revoke --share --path` of that shot revokes its grant, but exits with 6 each time while any other grant is live. If the deleted path was a link, the grant of its target stays.
 
-docs/capabilities.md says to repeat the command after exit 6, and that grants of a link's latest target are revoked too. In release 0.6 too: no, it exits with 0, though it also leaves the target's grant. The build from before this session's fixes exits with 0, and revokes that grant.
+docs/capabilities.md says to repeat the command after exit 6, and that grants of a link's latest target are revoked too. In release 0.6 too: no, it exits with 0, though it also leaves the target's grant. The build of 92439890 exits with 0, and revokes that grant.
 
 ## Cause
 
