@@ -24,6 +24,6 @@ An entry marked † was partly replaced, and says at its top by what.
 | Runs | [The full size](the-full-size.md), [failures on 214 machines](failures-on-214-machines.md), [seven million jobs](seven-million-jobs.md), [a reader that falls behind is slow, and not refused](starved-readers.md), [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [sixth audit](sixth-audit.md), [seventh audit](seventh-audit.md), [eighth audit](eighth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [the brief's load](the-briefs-load.md), [bringing the bytes to the units](bytes-to-the-units.md), [timing mergers](timing-mergers.md), [the testers after release 0.4](testers-of-the-last-round.md), [a second reading of changed tests](second-reading.md), [eased checks and unexplained failures](eased-and-unexplained.md), [what the fixes cost](what-the-fixes-cost.md), [the manual's caveats](caveats-of-the-manual.md), [runs on idle cores](runs-on-idle-cores.md), [homes and lines on 213 machines](homes-and-lines-on-213-machines.md) |
 | Trying new rules | [The store](trying-the-store.md), [teams and links](trying-people.md), [Publishing](trying-publishing.md), [emptied folders](trying-emptied-folders.md), [mirrors](trying-mirrors.md), [access](trying-access.md), [readers](testing-readers.md), [the pipeline](trying-the-reader.md), [writes](trying-writes.md), [the upgrade](trying-the-upgrade.md), [the last rules of 0.6](trying-the-last-rules.md), [what the new rules cost](what-the-new-rules-cost.md) |
 | Rules since 0.6 | [A folder's disks and users](a-folders-disks-and-users.md), [A folder's turn](a-folders-turn.md), [`run` needs proof that a job ended by itself](a-job-that-ended-by-itself.md), [A loan works only once its issuer has the id](confirming-a-loan.md), [No witness of an earlier release is believed](distrusting-old-witnesses.md), [Whether a folder was emptied goes by facts](emptied-by-facts.md), [Time never outweighs a sign of a writer](evidence-of-a-writer.md), [Readers make no hard links](no-hard-links-in-copies.md), [No publication goes round the three-way rule](no-way-round-the-rule.md), [One list of rights for a restore and its dry run](one-list-of-rights.md), [One record of what was sent](one-record-of-what-was-sent.md), [One place says whether a leaf is live](one-word-on-a-leaf.md), [One budget for the portal's memory](portals-memory.md), [An ending works out its reach once](reach-of-an-ending.md), [Renewing an allowance through the log](renewing-through-the-log.md), [A second reading of the tests that changed after release 0.6](second-reading-after-0-6.md), [What each pass of testers found after release 0.6](testers-after-0-6.md), [Delivering only what a Python program meant](what-a-program-meant.md), [What a wait confirms, and who must confirm it](what-a-wait-confirms.md), [Commands that arrive late](commands-that-arrive-late.md), [What an emptied folder deletes, chosen by harm](emptied-by-harm.md), [Going on after a restore](going-on-after-a-restore.md), [Putting eased limits back](limits-put-back.md), [One lifetime for long-running commands, and what counts as idle](one-lifetime.md), [Outlasting a version](outlasting-a-version.md), [Telling the players of a playlist apart](players-of-playlists.md), [A successor inherits a part of its window](taking-a-members-place.md), [The page shows the present state](the-pages-state.md), [Time on a crowded path](time-on-a-crowded-path.md), [A copy that nobody asked for leaves room](unasked-copies.md), [One rule says which units may yet return to a count](units-that-may-return.md), [What a delivery may cost](what-a-delivery-may-cost.md), [What a pass pays for](what-a-pass-pays-for.md), [What the ledger may count as a copy](what-counts-as-a-copy.md), [What a `delivered` row counts](what-was-delivered.md), [A second reading of the tests that changed with the other kinds of bug](second-reading-of-the-other-kinds.md), [Which group a store outside its home obeys](stores-outside-a-home.md) |
-| Leads and testers since 0.6 | [Where a loss may be a slip, `share` asks](emptied-folders-ask.md), [The leads on access and the ledger](leads-of-access.md), [Leads on deliveries](leads-of-deliveries.md), [Leads of mirrors](leads-of-mirrors.md), [Leads about `share`](leads-of-publishing.md), [Leads on reading](leads-of-reading.md), [Leads on waits and overload](leads-of-serve.md), [Leads on restores, prunes and full mirrors](leads-of-the-operators-tools.md), [A second reading of the tests that changed with the leads](second-reading-of-the-leads.md), [An independent test of the fixes to access and reading](tester-of-access-and-reading-fixes.md), [An independent tester of the clients and connectors](tester-of-clients.md), [An independent tester of the core, at cfd53881](tester-of-core.md), [A test of the fixes to emptied folders, transactions and the receiver](tester-of-publishing-and-delivery-fixes.md), [An independent tester of the operator's tools](tester-of-the-operators-tools.md), [Eased tests, stated limits and the core's last leads](tests-made-strict.md), [Whose transaction it is](whose-transaction-it-is.md), [A test of the late fixes](tester-of-the-late-fixes.md), [A last test of the core, at 655e7811](last-test-of-core.md), [The last test of the clients and connectors](last-test-of-clients.md), [The last test of the operator's tools](last-test-of-the-operators-tools.md), [The last test of the fixes to rclone, `get`, `run` and Python](last-test-of-rclone-get-and-python-fixes.md), [The last test of the fixes to links, restores and grantors](last-test-of-link-and-restore-fixes.md), [The last test of the fixes to `share`, flushes and held windows](last-test-of-share-flush-and-window-fixes.md), [The last eased tests, and two loads that had no test](tests-that-stay-eased.md), [The manual against its promises](the-manual-against-its-promises.md) |
+| Leads and testers since 0.6 | [Where a loss may be a slip, `share` asks](emptied-folders-ask.md), [The leads on access and the ledger](leads-of-access.md), [Leads on deliveries](leads-of-deliveries.md), [Leads of mirrors](leads-of-mirrors.md), [Leads about `share`](leads-of-publishing.md), [Leads on reading](leads-of-reading.md), [Leads on waits and overload](leads-of-serve.md), [Leads on restores, prunes and full mirrors](leads-of-the-operators-tools.md), [A second reading of the tests that changed with the leads](second-reading-of-the-leads.md), [An independent test of the fixes to access and reading](tester-of-access-and-reading-fixes.md), [An independent tester of the clients and connectors](tester-of-clients.md), [An independent tester of the core, at cfd53881](tester-of-core.md), [A test of the fixes to emptied folders, transactions and the receiver](tester-of-publishing-and-delivery-fixes.md), [An independent tester of the operator's tools](tester-of-the-operators-tools.md), [Eased tests, stated limits and the core's last leads](tests-made-strict.md), [Whose transaction it is](whose-transaction-it-is.md), [A test of the late fixes](tester-of-the-late-fixes.md), [A last test of the core, at 655e7811](last-test-of-core.md), [The last test of the clients and connectors](last-test-of-clients.md), [The last test of the operator's tools](last-test-of-the-operators-tools.md), [The last test of the fixes to rclone, `get`, `run` and Python](last-test-of-rclone-get-and-python-fixes.md), [The last test of the fixes to links, restores and grantors](last-test-of-link-and-restore-fixes.md), [The last test of the fixes to `share`, flushes and held windows](last-test-of-share-flush-and-window-fixes.md), [The last eased tests, and two loads that had no test](tests-that-stay-eased.md), [The manual against its promises](the-manual-against-its-promises.md), [Last test of the last fixes](last-test-of-the-last-fixes.md), [A second reading of the tests that changed with the last fixes](second-reading-of-the-last-fixes.md) |
 | Bugs | [One file for each bug](bugs/README.md) found since release 0.4: who found it, how it showed, its cause, its fix and its test |
 | Replaced | [What a publication may change](bases.md), [one score for choosing a peer](choosing-a-peer.md), [the mount's read-ahead](mount-read-ahead.md), [paying for misses](paying-for-misses.md), [Dispensers](dispensers.md), [Units that follow their reader](units-follow-the-reader.md), [every refill in the log](refill-path.md), [intake](intake.md), [order of batches](intake-order.md), [early commit](early-commit.md), [pacing](pacing.md), [its check](pacing-check.md), [performance](performance-before-advances.md) and [scale](scale-before-advances.md) before advances, [performance](performance-before-on-demand.md) and [scale](scale-before-on-demand.md) before on-demand mirrors, [performance](performance-before-one-pipeline.md) before one pipeline |

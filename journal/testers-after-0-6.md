@@ -30,6 +30,7 @@ Each tester was independent, used the real programs, and left out the bugs that 
 | The last fixes, at 4006a158 | rclone, `get` and Python | 2 | 1 | 2 | 3 | 7 |
 | | Links, restores and grantors | 1 | 2 | 1 | 4 | 6 |
 | At a5867cc4 | `share`, flushes and held windows | 1 | 1 | 0 | 1 | 2 |
+| At 4c8e921f | The fixes to those | 0 | 0 | 0 | 2 | 2 |
 
 The number is not falling yet. The second pass took under half an hour, and 31 of its 39 finds came from fixes whose own scripts and tests all passed. Many were the other side of a new guard, which then refused ordinary work. Several losses came from accepting more: a rebuilt folder, or fsspec's own paths.
 
@@ -37,7 +38,7 @@ The later passes found 78, and 39 of those came from fixes. The rule for emptied
 
 From cfd53881 to a626cd24, testers reported 57, one of them twice, and 27 came from fixes. [The second reader of changed tests](second-reading-of-the-leads.md) found two more.
 
-From 92439890 on they reported 38. The first three testers found 19, of which 3 had come from fixes. The next three tried only the newest fixes and found 19, of which 15 came from those. Most of these were answered by undoing the fix.
+From 92439890 on they reported 40. The first three testers found 19, of which 3 had come from fixes. The next four tried only the newest fixes and found 21, of which 17 came from those. Many of these were answered by undoing the fix.
 
 ## The independent fault check
 

@@ -23,3 +23,5 @@ Their scripts were deleted when their bugs were mended. Both are [scenarios](../
 |---|---|
 | `faults/peers-deaf-after-stalls` | It passed, with 2 of 4,856 reads late |
 | `speed/busy-dispatcher` | Void, as the generator ran 836 ms late at p99. The plain jobs missed 3,614 of 48,136 reads |
+
+A release build of 42d04a22 then passed each once on nearly idle cores, with no read refused. Their reads took 92 ms and 7 ms at p99.

@@ -186,6 +186,7 @@ Those are model-labelled.
 - [An owner ends with whoever added it first](confirmed-owner-ends-with-leaver.md)
 - [A shot that is cut stops `delegate --passes`](cut-shot-stops-delegation.md)
 - [Two delegations to many holders undid each other again and again](delegations-undo-each-other.md)
+- [A revocation of a deleted shot fails for good beside a partial mirror](deleted-shot-fails-a-revocation.md)
 - [The mirrors of a former administrator stopped copying](demotion-stops-mirrors.md)
 - [An owner that a publisher had denied kept it a mirror later](denied-giver-outlasts-publishing.md)
 - [`mirror deny` of one owner ended a mirror that a second had asked for](deny-ends-others-mirror.md)
@@ -493,6 +494,7 @@ Those are model-labelled.
 - [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
 - [A disk that only `get` or `receive` had seen was not missed](disks-that-only-get-or-receive-saw.md)
 - [One folder's disks were forgotten by, or held against, another folder](disks-were-listed-by-share.md)
+- [An edit that keeps a file's date is taken for an old draft](edit-that-keeps-its-date-is-refused.md)
 - [A count of files deletes frames, or keeps some that nobody holds](emptied-by-a-guess.md)
 - [A task that rendered nothing deletes the last task's frames](emptied-job-deletes-frames.md)
 - [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)

@@ -1,6 +1,6 @@
 # A revocation of a deleted shot fails for good beside a partial mirror
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ eafb50b9 made `look_in` in `src/commands/spelling.rs` fail for a missing path wh
 
 ## Fix
 
-None yet.
+A path that exists below that folder shows that it is no link, so the search goes on. If the mirror holds nothing else there, the command still exits with 6.
 
 ## Test
 
-`scripts/known-bugs/grantors/deleted-shot-fails-a-revocation.py` is expected to fail.
+`a_deleted_shot_or_link_is_revoked_beside_a_mirror_of_named_shots` in `tests/cli/receipts/paths.rs`, which fails without the fix.

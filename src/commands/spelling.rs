@@ -199,16 +199,32 @@ impl Lookup {
                     escape(&path)
                 )));
             }
-            if let Some(folder) = missing.iter().flat_map(folders_of).find(|it| !seen.covers(it)) {
-                return Err(Refusal::Unavailable(format!(
-                    "no peer holds all of `{}`, which may be a link",
-                    escape(folder.as_str())
-                )));
+            for folder in Vec::from_iter(missing.iter().flat_map(folders_of)) {
+                if !seen.covers(&folder) && !has_any_below(contents, &seen, &folder).await? {
+                    return Err(Refusal::Unavailable(format!(
+                        "no peer holds all of `{}`, which may be a link",
+                        escape(folder.as_str())
+                    )));
+                }
             }
         }
         self.missing = missing;
         Ok(())
     }
+}
+
+/// Whether one of the `seen` paths exists in `folder`, which is then no link.
+async fn has_any_below(
+    contents: &Contents,
+    seen: &Scope,
+    folder: &SharePath,
+) -> Result<bool, Refusal> {
+    for item in seen.apart().filter(|item| folders_of(item).any(|it| it.is_within(folder))) {
+        if contents.has(&item).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The folders in which the paths of `item` lie, other than the top.

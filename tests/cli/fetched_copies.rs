@@ -206,6 +206,19 @@ fn a_draft_does_not_replace_a_fix_in_the_first_share_of_a_copy_of_a_mirrors_tree
 }
 
 #[test]
+fn an_edit_that_keeps_its_date_to_the_second_is_no_draft() {
+    let (cluster, get) = two_owners();
+    let second = cluster.device("peer-1");
+    publish(&cluster, "echo fixed > kept; touch -d @1000.5 kept");
+    second.ok(&get);
+    shell(&cluster, "echo draft > copy/kept; touch -d @999 copy/kept");
+    assert_conflict(&second, SHARE, "`kept`");
+    shell(&cluster, "echo tagged > copy/kept; touch -d @1000 copy/kept");
+    second.ok(SHARE);
+    assert_eq!(newest(&cluster, "kept"), "tagged");
+}
+
+#[test]
 fn a_folder_that_has_lost_its_record_may_put_back_its_own_draft() {
     let (cluster, _) = two_owners();
     publish(&cluster, "rm -r .countdown; echo draft > kept; touch -d yesterday kept");

@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use countdown_model::limits::SCOPE_ITEMS;
 
 use crate::common::{Cluster, write};
+use crate::true_copies::shell;
 
 /// `peer-1` shares two versions of a plate, with links to the later one.
 fn studio() -> Cluster {
@@ -244,6 +245,30 @@ fn a_partial_mirror_that_is_behind_misleads_no_revocation_by_a_link() {
     admin.ok("revoke --share reel --path cut/hero/a --wait");
     job.refused(4, &format!("cat {present} cut/2/a"));
     job.bytes(&format!("cat {former} cut/1/a"));
+}
+
+#[test]
+fn a_deleted_shot_or_link_is_revoked_beside_a_mirror_of_named_shots() {
+    let cluster = Cluster::with(2, 1);
+    let (admin, owner, job) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
+    for shot in ["one", "two", "three"] {
+        write(cluster.path(&format!("reel/shots/{shot}/a")), shot);
+    }
+    symlink("three", cluster.path("reel/shots/hero")).unwrap();
+    owner.ok("share reel --name reel");
+    owner.ok("owners reel --add admin");
+    let paths = ["one", "two", "three", "hero"].map(|it| format!("--path shots/{it}")).join(" ");
+    admin.ok(&format!("mirror add reel --to peer-2 {paths}"));
+    let [one, two, three] = ["one", "two", "three"]
+        .map(|it| admin.ok(&format!("grant reel --to agent-1 --reads 9 --path shots/{it}")));
+    shell(&cluster, "rm -r reel/shots/two reel/shots/hero");
+    owner.ok("share reel --name reel --wait --allow-shrink");
+    admin.ok("remove peer-1 --transfer-to admin");
+    for (path, cap) in [("two", two), ("hero", three)] {
+        admin.ok(&format!("revoke --share reel --path shots/{path} --wait"));
+        assert_eq!(admin.json(&format!("show {cap}"))["state"], "revoked");
+    }
+    job.bytes(&format!("cat {one} shots/one/a"));
 }
 
 #[test]

@@ -121,7 +121,10 @@ impl Comparison<'_> {
             let theirs = newest.and_then(|it| date_in(it, &item.path));
             let found = run.folder.join(item.on_disk()).symlink_metadata().ok();
             let put_here = found.map(|it| Modified::new(it.ctime(), it.ctime_nsec() as u32));
-            if Some(item.status.modified) < theirs && theirs < put_here {
+            // Some tools keep a file's date through an edit, but drop its fraction.
+            let keeps_date =
+                theirs.is_some_and(|it| item.status.modified.parts() == (it.parts().0, 0));
+            if Some(item.status.modified) < theirs && theirs < put_here && !keeps_date {
                 drafts.push((&item.path, sides.folder));
             }
         }
