@@ -252,7 +252,7 @@ fn a_deleted_shot_or_link_is_revoked_beside_a_mirror_of_named_shots() {
     let cluster = Cluster::with(2, 1);
     let (admin, owner, job) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
     for shot in ["one", "two", "three"] {
-        write(cluster.path(&format!("reel/shots/{shot}/a")), shot);
+        write(cluster.path(format!("reel/shots/{shot}/a")), shot);
     }
     symlink("three", cluster.path("reel/shots/hero")).unwrap();
     owner.ok("share reel --name reel");
