@@ -22,7 +22,25 @@ scripts/time-commands.py target/release/countdown everyday --runs 3
 
 A first `share` takes about a quarter longer. The other large differences fell in turns in which the machine waited for its host: 9 s of processor time in the new build's first, and 57 s in its third.
 
-`put` was not timed, as the machine lacked the rsync that its script compares with.
+## At the end
+
+dc8b71f9 has the last fix. It took turns with release 0.6 in the same way, with `scripts/time-writes.py target/release/countdown small large` too.
+
+| Work, in ms | Release 0.6 | dc8b71f9 |
+|---|---|---|
+| `studio`: a read at p99 | 3.3, 3.5, 3.5 | 3.9, 3.5, 3.9 |
+| `studio`: a refill at p99 | 1.9, 2.0, 2.0 | 2.2, 2.0, 2.4 |
+| `studio`: a revocation at p99 | 3.6, 7.2, 4.2 | 6.1, 3.6, 5.9 |
+| `revoke --wait` | 23, 23, 20 | 20, 22, 21 |
+| `share` of 2,032 files | 110, 106, 93 | 121, 117, 115 |
+| The same, unchanged | 75, 71, 67 | 73, 74, 72 |
+| `get` of 2,000 small files | 505, 533, 509 | 502, 501, 518 |
+| `get` of 32 frames | 286, 285, 286 | 277, 265, 266 |
+| `put` of 2,000 small files | 2,332, 2,533, 2,437 | 3,166, 2,719, 2,938 |
+| `put` of 2 GiB | 2,703, 2,913, 2,554 | 2,826, 2,582, 2,635 |
+
+`studio` passed every check in all six turns. A `put` of small files takes about a fifth longer, and a first `share` a tenth. Neither was traced.
+The new build's two slower turns of `studio` waited for the host for 11 and 6 s of processor time, and the other four for at most 3. One `put` of 2 GiB by 0.6 took 9.5 s, beside a `dd` of 6.6.
 
 ## The brief's three failures
 
