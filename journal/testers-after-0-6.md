@@ -72,3 +72,25 @@ Four more played 92439890 beside CI, under a load of six to eight times the core
 | `reserves` | 23002 | 66 | 36 | Passed |
 | `studio` | 23003 | 77 | 19 | Passed |
 | `on-demand` | 23004 | 79 | 49 | Passed |
+
+[A tester's eleven runs](last-test-of-core.md) played 92439890 too. The last four played release builds, and passed every check, the 200 ms included.
+
+| Profile | Seed | Build | Seconds | Faults | Worst leak |
+|---|---|---|---|---|---|
+| `whole` | 25001 | 42d04a22 | 90 | 90 | 48 |
+| `reserves` | 25002 | 42d04a22 | 90 | 49 | 45 |
+| `studio` | 25003 | dc8b71f9 | 60 | 97 | 23 |
+| `old-home` | 25004 | dc8b71f9 | 60 | 70 | 2 |
+
+## The first testers' scripts, at the end
+
+All 249 scripts that failed on release 0.6 or stood for its known bugs played a release build of dc8b71f9, beside CI. 237 passed.
+
+| Scripts | Result |
+|---|---|
+| [Seven that were known to fail](leads-of-publishing.md#the-testers-scripts-that-still-fail), `publisher-charged-twice-its-quota` and `slow-grantor-disks-hold-steady-reads` | They still show, and are known issues |
+| `busy-dispatcher-starves-other-jobs` | It missed reads beside CI, and passed once on idle cores |
+| `wget-obeys-the-sites-robots` | It lacked nginx, and passed with it |
+| `farm-uses-up-receivers-descriptors` | No verdict: it could not start a thread |
+
+The scenarios `studio`, `hostile`, `laptops` and `hopping` passed once each on 42d04a22. [The brief's three failures](what-the-fixes-cost.md#the-briefs-three-failures) were void.
