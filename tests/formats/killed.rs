@@ -1,5 +1,5 @@
 //! Grantors that were killed with a log past their last snapshot. `ledger.txt` is what their release
-//! showed when it opened them again. `format3` to `format7` are from `write.rs`.
+//! showed when it opened them again. `format3` to `format8` are from `write.rs`.
 //!
 //! `alone` and `three` are of format 2, with rings in use and units in transit.
 //! In `three`, the snapshots are at positions 52, 103 and 0. Only `grantor-2` holds the last two
@@ -53,6 +53,11 @@ async fn three_grantors_of_format_6_that_died_with_credit_out_open_whole() -> Re
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_grantors_of_format_7_that_died_with_reserves_out_open_whole() -> Result<()> {
     opens_whole_and_carries_on("killed/format7", 3).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_grantors_of_format_8_that_died_with_reserves_out_open_whole() -> Result<()> {
+    opens_whole_and_carries_on("killed/format8", 3).await
 }
 
 async fn opens_whole_and_carries_on(fixture: &str, size: usize) -> Result<()> {

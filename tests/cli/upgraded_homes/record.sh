@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # `record.sh PROGRAM ARCHIVE` lives in a cluster, kills it, and stores its homes and folders.
-# It made `release-0.6.tar.gz` with that release's program. Never change such an archive.
+# It made each `release-*.tar.gz` with that release's program. Never change such an archive.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")") program=$(realpath "$1")
 if (($# == 2)); then

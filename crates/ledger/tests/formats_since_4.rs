@@ -1,5 +1,6 @@
-//! Histories that the ledgers of formats 4 to 7 recorded, from the tests that they had. Never record
+//! Histories that the ledgers of formats 4 to 8 recorded, from the tests that they had. Never record
 //! them again: a rule that changes needs a branch for them, as `snapshot.rs` describes.
+//! `record-histories.patch` is the recorder, for the next format.
 
 use countdown_allocator::Allocator;
 use countdown_ledger::{Format, Ledger, Request, Steps};
@@ -20,6 +21,7 @@ const FORMAT4: &[u8] = include_bytes!("format4.histories");
 const FORMAT5: &[u8] = include_bytes!("format5.histories");
 const FORMAT6: &[u8] = include_bytes!("format6.histories");
 const FORMAT7: &[u8] = include_bytes!("format7.histories");
+const FORMAT8: &[u8] = include_bytes!("format8.histories");
 
 fn histories(format: &[u8]) -> Vec<Vec<Recorded>> {
     let histories: Vec<_> = postcard::from_bytes(format).unwrap();
@@ -61,6 +63,11 @@ fn format_7_replays_from_any_snapshot_to_each_later_one() {
     replay_from_each_snapshot(FORMAT7, 7);
 }
 
+#[test]
+fn format_8_replays_from_any_snapshot_to_each_later_one() {
+    replay_from_each_snapshot(FORMAT8, 8);
+}
+
 fn replay_from_each_snapshot(recording: &[u8], format: Format) {
     for (number, history) in histories(recording).iter().enumerate() {
         let mut replicas = Vec::<Ledger>::new();
@@ -93,7 +100,7 @@ fn replay_from_each_snapshot(recording: &[u8], format: Format) {
 
 #[test]
 fn a_sweep_that_the_upgrade_finds_under_way_is_finished() {
-    [FORMAT4, FORMAT5, FORMAT6].into_iter().for_each(finish_sweeps);
+    [FORMAT4, FORMAT5, FORMAT6, FORMAT8].into_iter().for_each(finish_sweeps);
 }
 
 fn finish_sweeps(format: &[u8]) {
