@@ -53,8 +53,8 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "4ca1aaefeb9ec1875176f7eac6b5d77c85c1328d3e1cd5ae2096dfecd4e479a8",
-        "the state or a replayed rule has changed. While format 8 is unreleased, pin the new \
+        "56937d1e73b578505495a6bcb117ed72ec449f906fb2039cc38eeea790fa7f84",
+        "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
 }

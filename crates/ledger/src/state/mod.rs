@@ -272,9 +272,14 @@ impl Ledger {
         self.rules <= 6
     }
 
-    /// Whether earlier releases wrote every entry so far, so that no rule of format 8 applies yet.
+    /// Whether releases before format 8 wrote every entry so far.
     pub fn replays_format7(&self) -> bool {
         self.rules <= 7
+    }
+
+    /// Whether earlier releases wrote every entry so far, so that no rule of format 9 applies yet.
+    pub fn replays_format8(&self) -> bool {
+        self.rules <= 8
     }
 
     /// Whether this release's own rules are in force. Until then, its new parts hold only what came

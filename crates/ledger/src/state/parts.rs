@@ -12,7 +12,7 @@ pub type Format = u8;
 pub type Tag = u16;
 
 /// The format that this release writes.
-pub const FORMAT: Format = 8;
+pub const FORMAT: Format = 9;
 /// The crate `upgrade` converts the one before.
 pub const OLDEST_FORMAT: Format = 3;
 
@@ -48,7 +48,8 @@ pub fn added_by(format: Format) -> RangeInclusive<Tag> {
         5 => 26..=33,
         6 => 34..=45,
         7 => 46..=80,
-        _ => 81..=Tag::MAX,
+        8 => 81..=113,
+        _ => 114..=Tag::MAX,
     }
 }
 

@@ -19,7 +19,7 @@ use super::limiter;
 use crate::{Identity, Rank};
 
 /// The version of everything on the wire. Ends that differ fail in the handshake.
-pub const PROTOCOL: &str = "countdown/8";
+pub const PROTOCOL: &str = "countdown/9";
 /// What precedes the 32 bytes of an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
