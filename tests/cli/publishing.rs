@@ -1,6 +1,7 @@
 //! What `share` will and will not make the newest version.
 
 mod ordinary_work;
+mod putting_back;
 
 use std::fs;
 

@@ -63,10 +63,11 @@ pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
-    Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, LeftOut, Library,
-    LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, Proposal,
-    Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey, Unshareable, Watched,
-    Whence, Withheld, Withhold, Written, has_stores, mark_of_path, object_path, originals_in,
+    Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, Hold, LeftOut,
+    Library, LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress,
+    Proposal, Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey,
+    Unshareable, Watched, Whence, Withheld, Withhold, Written, has_stores, mark_of_path,
+    object_path, originals_in,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

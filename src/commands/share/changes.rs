@@ -159,10 +159,15 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, out: Output) {
     note(proposal.doubtful.clone(), &|paths| {
         format!("published {paths}, which an earlier version may have withdrawn")
     });
-    let behind =
-        proposal.merge.behind.iter().filter(|it| proposal.spared.binary_search(it).is_err());
-    let behind = behind.cloned().collect();
-    note(behind, &|paths| format!("this folder is behind at {paths}; the share keeps its own"));
+    let mut behind = proposal.merge.behind.clone();
+    behind.retain(|it| proposal.spared.binary_search(it).is_err());
+    behind.retain(|it| !proposal.held.contains_key(it));
+    note(behind.into_iter().collect(), &|paths| {
+        format!(
+            "this folder is behind at {paths}; nothing was published there, as the share has later \
+             changes. `get --delete` fetches those, and --allow-revert with a --path undoes them"
+        )
+    });
     if start.live().is_some_and(|it| it.appointments.iter().all(|it| it.0 == start.myself.name)) {
         note(proposal.lost.clone(), &|paths| {
             format!(

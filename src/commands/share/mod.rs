@@ -17,6 +17,7 @@ mod patterns;
 mod preparing;
 mod presence;
 mod publish;
+mod questions;
 mod report;
 mod round;
 mod since_backup;
@@ -69,6 +70,7 @@ impl Share {
         ShareRecords::new(&context.home).review(&client).await?;
         let round = Round { deletions: self.deletions(&only, None), only, ..Round::default() };
         let shared = self.publish(context, &client, &library, round).await?;
+        questions::require_none(&round::proposal(&shared).held)?;
         Ok(shared.proposal.iter().try_for_each(changes::require_no_doubtful_losses)?)
     }
 

@@ -194,6 +194,13 @@ impl Share {
     fn refusal(&self, error: LibraryError, out: Output) -> Refusal {
         match error {
             LibraryError::Shrunk(loss) => shrunk(&self.folder, loss),
+            LibraryError::Stranger => Refusal::BadInput(format!(
+                "nothing was published, as `{}` is new to `{}`, and has under half of its files or \
+                 bytes; check the folder, its disk and --name. Only if every reader of `{1}` may see \
+                 this folder's files, add them with a --path for each top name",
+                shown(&self.folder),
+                self.name
+            )),
             LibraryError::Conflicts(paths) => changes::undoing(paths, &self.name),
             LibraryError::Unshareable(all) => {
                 all.iter().for_each(|one| out.note(format_args!("cannot share {one}")));

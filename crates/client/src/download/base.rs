@@ -28,11 +28,18 @@ impl Capability {
         }
         let CapView { holder, share, .. } = self.status().await?;
         let number = owned.as_ref().filter(|it| it.newest.root == terms.root).map(|it| it.number);
-        let is_kept = owned.is_some_and(|it| it.owners.contains(&holder))
-            || records.join(share.as_str()).is_dir();
+        let is_earlier = owned.is_some() && number.is_none();
+        if !owned.is_some_and(|it| it.owners.contains(&holder))
+            && !records.join(share.as_str()).is_dir()
+        {
+            return Ok(None);
+        }
         let group = self.group().roster().group;
-        Ok(is_kept
-            .then(|| Record::in_folder(folder, &share, group).of_version(number).before_fetching()))
+        let record = Record::in_folder(folder, &share, group).of_version(number).before_fetching();
+        match is_earlier && records.is_dir() {
+            true => Ok(Some(record.of_earlier_version(self.number_of_version().await?))),
+            false => Ok(Some(record)),
+        }
     }
 
     /// What the folder of `record` has from later versions than this handle's.
@@ -44,14 +51,21 @@ impl Capability {
         if self.version().is_some() || !overwrites || !record.has_been_shared() {
             return Ok(LaterWork::in_folder_of(record.of_version(self.version())));
         }
+        let (root, number) = (self.terms().await?.root, self.number_of_version().await?);
+        Ok(LaterWork::since_pinned(record, root, number))
+    }
+
+    /// The last number that this handle's version has had. Only an owner is told.
+    async fn number_of_version(&self) -> Result<Option<u64>, Refusal> {
         let (root, share) = (self.terms().await?.root, self.status().await?.share);
-        let view = match Client::new(self.group().clone()).kept_versions(share).await {
-            Ok(all) => all.into_iter().filter(|it| it.root == root).find_map(|it| it.view),
-            Err(refusal) if refusal.outcome() == Outcome::Unavailable => return Err(refusal),
-            // Only an owner is told.
-            Err(_) => None,
-        };
-        Ok(LaterWork::since_pinned(record, root, view.map(|it| it.number)))
+        match Client::new(self.group().clone()).kept_versions(share).await {
+            Ok(all) => {
+                let views = all.into_iter().filter(|it| it.root == root).filter_map(|it| it.view);
+                Ok(views.map(|it| it.number).max())
+            }
+            Err(refusal) if refusal.outcome() == Outcome::Unavailable => Err(refusal),
+            Err(_) => Ok(None),
+        }
     }
 }
 

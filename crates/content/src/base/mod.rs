@@ -43,7 +43,8 @@ pub(crate) enum State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Recorded {
     pub had: Option<State>,
-    /// What a run was about to publish there. It may have been killed before or after it did.
+    /// The base in place of `had`, if the newest version has it. It is what a run was about to publish, and
+    /// may have before it was killed, or the other side of a fetch that may have gone back in time.
     pub noted: Option<Option<State>>,
     pub standing: Standing,
     /// The number of the version at which `had` was recorded, or 0 if that is unknown. It outlasts a deletion.

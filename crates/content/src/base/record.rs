@@ -37,6 +37,8 @@ pub struct Record {
     group: GroupId,
     /// The number of the version that is being fetched, or 0 if that is unknown.
     number: u64,
+    /// The number of that version if it is known not to be the newest, or 0 if the group has forgotten it.
+    earlier: Option<u64>,
     /// Whether the folder held nothing before the fetch.
     was_empty: bool,
     /// It has a record only if the last change could not be written in the folder.
@@ -76,7 +78,7 @@ impl Record {
     /// The record in `folder` for the share of this name. It need not exist yet.
     pub fn in_folder(folder: &Path, share: &Name, group: GroupId) -> Self {
         let (folder, share) = (folder.into(), share.clone());
-        Self { folder, share, group, number: 0, was_empty: false, spare: None }
+        Self { folder, share, group, number: 0, earlier: None, was_empty: false, spare: None }
     }
 
     /// The same, before anything is fetched. If the folder is empty now, whatever else it comes to
@@ -93,6 +95,11 @@ impl Record {
     /// Without one, deleting a file that was ever put back is taken for undoing that.
     pub fn of_version(self, number: Option<u64>) -> Self {
         Self { number: number.unwrap_or(self.number), ..self }
+    }
+
+    /// The same, for a version that is known not to be the newest. Its `number` may be forgotten.
+    pub fn of_earlier_version(self, number: Option<u64>) -> Self {
+        Self { earlier: Some(number.unwrap_or(0)), ..self }
     }
 
     /// The same, which is kept in `spare` while the folder cannot be written.

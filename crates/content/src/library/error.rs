@@ -27,6 +27,8 @@ pub enum LibraryError {
     Unshareable(Vec<Unshareable>),
     #[error("the folder has lost so much that a disk may be missing")]
     Shrunk(Loss),
+    #[error("the folder was never shared under this name, and has under half as much as the share")]
+    Stranger,
     #[error("the folder and the share's newest version have changed the same paths")]
     Conflicts(Vec<SharePath>),
     #[error("this device cannot build on the share's newest version")]

@@ -6,8 +6,8 @@ use countdown_model::{Hash, Scope, SharePath};
 
 use super::{Others, Record};
 use crate::Kind;
-use crate::base::store::Store;
-use crate::base::{LaterWork, Origin, Standing, State};
+use crate::base::store::{Edits, Store};
+use crate::base::{LaterWork, Origin, Recorded, Standing, State};
 
 impl Record {
     /// Whether the folder has published to the share.
@@ -60,15 +60,8 @@ impl Record {
             let mut later = LaterWork::in_folder_of(self.clone());
             edits.retain(|path, _| !later.has_in(&store, path));
         }
-        // With no number of its own, a fetch leaves the number of a path that it has not changed.
         if self.number == 0 && !self.was_empty && !edits.is_empty() {
-            let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
-            let known = self.read(&paths.unwrap_or_else(|_| Scope::everything()));
-            for (path, row) in known.unwrap_or_default().1 {
-                if row.is_settled() && edits.get(&path).is_some_and(|it| it.had == row.had) {
-                    edits.insert(path, row);
-                }
-            }
+            self.keep_later_knowledge(&mut edits);
         }
         if edits.is_empty() {
             Ok(())
@@ -81,6 +74,47 @@ impl Record {
                 head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
             })?;
             self.by_group().forget_other_groups()
+        }
+    }
+
+    /// For a fetch of a version that may not be the newest. A file that it takes back in time is the user's
+    /// change, as if it came from a backup. Recorded as the folder's base, it would never be published.
+    fn keep_later_knowledge(&self, edits: &mut Edits) {
+        let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
+        let (head, known) =
+            self.read(&paths.unwrap_or_else(|_| Scope::everything())).unwrap_or_default();
+        let (known, is_shared) = (Edits::from_iter(known), head.last.is_some());
+        // A job may begin each task by fetching the version that the task was given.
+        let is_a_jobs = is_shared && !head.is_main;
+        let has_seen_later = self.earlier.filter(|_| !is_a_jobs).is_some_and(|number| {
+            let last_shared = head.shared.as_ref().and_then(|it| it.history.last());
+            last_shared.is_some_and(|it| it.0 == self.group && it.1 > number)
+                || self.any(|_, row| row.is_settled() && row.seen_in > number).unwrap_or(false)
+        });
+        for (path, fetched) in edits {
+            let before = known.get(path).filter(|it| !it.is_former()).copied().unwrap_or_default();
+            let is_known = before != Recorded::default();
+            let is_put_back_again = before.standing == Standing::Fetched && before.noted.is_some();
+            if before.had == fetched.had && (before.is_settled() || is_put_back_again) {
+                *fetched = before;
+                continue;
+            }
+            if fetched.had.is_none() || before.standing == Standing::Unsure {
+                continue;
+            }
+            match self.earlier {
+                Some(number) if has_seen_later || before.seen_in > number => {
+                    *fetched = Recorded { noted: Some(fetched.had), ..before };
+                }
+                // A mere holder is not told. It has gone back if the share still has what the folder had.
+                None if is_shared && (is_known || head.is_main) => {
+                    fetched.noted = Some(before.noted.unwrap_or(before.had));
+                    if before.standing == Standing::Sure {
+                        fetched.seen_in = before.seen_in;
+                    }
+                }
+                _ => {}
+            }
         }
     }
 

@@ -27,14 +27,14 @@ use self::hash_step::{Hashing, hash, require_shareable};
 pub use self::listed::Listed;
 pub use self::options::ShareOptions;
 use self::proposal::Comparison;
-pub use self::proposal::{Proposal, Publishing};
+pub use self::proposal::{Hold, Proposal, Publishing};
 use self::reading::{Builder, Reading, Top};
 use super::disks::Disks;
 use super::run::Run;
 use super::scan::Scan;
 use super::shrink;
 use super::stored_version::StoredVersion;
-use super::{Excludes, Library, LibraryError, Progress, Shared, peaks};
+use super::{Excludes, Library, LibraryError, Loss, Progress, Shared, peaks};
 use crate::base::Merge;
 use crate::fault::Fault;
 use crate::folder::Totals;
@@ -92,11 +92,17 @@ impl Library {
         };
         let larger = versions_to_keep_up_with(&run, options, excluded.bytes)?;
         // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
-        let is_all = comparison.as_ref().is_none_or(|it| {
-            (it.is_in_step && !it.may_keep_losses()) || (is_whole && !it.has_base)
-        });
+        let is_new = is_whole && comparison.as_ref().is_some_and(|it| !it.has_base);
+        let is_all =
+            is_new || comparison.as_ref().is_none_or(|it| it.is_in_step && !it.may_keep_losses());
         let disks =
-            require_no_early_loss(&run, &mut scan, (&only, is_all), newest, &larger, options)?;
+            match require_no_early_loss(&run, &mut scan, (&only, is_all), newest, &larger, options)
+            {
+                Err(LibraryError::Shrunk(Loss::Files { .. } | Loss::Bytes { .. })) if is_new => {
+                    return Err(LibraryError::Stranger);
+                }
+                disks => disks?,
+            };
         let Hashing { read, bytes: hashed_bytes, mut unfinished, damaged } =
             hash(&run, &mut scan, &hashed, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
@@ -160,7 +166,11 @@ impl Library {
         if let Some(merge) = &merge {
             syncing::sync(&run, &scan, read.iter().chain(merge.before.keys()))?;
         }
-        let proposal = comparison.zip(merge).map(|(comparison, merge)| {
+        let proposal = comparison.zip(merge).map(|(mut comparison, merge)| {
+            // A watch and a receiver choose their own paths.
+            if options.watched.is_none() && !options.deletes_nothing {
+                comparison.hold_outdated_items(&only, &merge);
+            }
             comparison.proposal(
                 merge,
                 (&run, &scan, &only),

@@ -5,6 +5,7 @@ mod concluding;
 mod copies;
 mod emptied;
 mod gathering;
+mod holding;
 mod outdated;
 mod restored;
 mod unchanged;
@@ -81,6 +82,13 @@ pub struct Publishing {
     pub listed: Option<Arc<Listed>>,
 }
 
+/// Why a path stays as the share has it, until an owner decides. All else is published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hold {
+    /// The folder has an earlier take than the share, and was shared for nothing else.
+    Outdated,
+}
+
 /// What a version changes. [`Library::note`] it before publishing, and [`Library::confirm`] it after.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proposal {
@@ -91,6 +99,8 @@ pub struct Proposal {
     pub spared: Vec<SharePath>,
     /// Whether it has lost some of those since its last run, and has no new work in their place.
     pub is_only_emptied: bool,
+    /// What the version leaves out, though the owner may have meant it.
+    pub held: BTreeMap<SharePath, Hold>,
     /// Those of them that their owner may have meant to delete.
     pub in_doubt: BTreeSet<SharePath>,
     /// Those of them that are as the folder had them, each with the number of a version that has it.
@@ -161,6 +171,7 @@ pub(super) struct Comparison<'a> {
     /// The rows that [are former](Recorded::is_former), which the rule does not see.
     former: Edits,
     in_doubt: BTreeSet<SharePath>,
+    pub held: BTreeMap<SharePath, Hold>,
     pub undecided: BTreeSet<SharePath>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,

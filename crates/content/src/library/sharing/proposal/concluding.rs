@@ -54,6 +54,7 @@ impl Comparison<'_> {
             is_only_emptied: !has_new_work && spared.iter().any(|it| !self.former.contains_key(it)),
             in_doubt: &self.in_doubt & &merge.behind,
             spared,
+            held: self.held,
             undecided: self.undecided,
             put_off: self.put_off,
             excluded,

@@ -136,6 +136,7 @@ impl<'a> Comparison<'a> {
             has_lost_record,
             former,
             in_doubt: BTreeSet::new(),
+            held: Default::default(),
             undecided: BTreeSet::new(),
             put_off: BTreeSet::new(),
             is_fresh,

@@ -1,0 +1,33 @@
+//! Words what a publication has held back, with the ways to settle each case.
+
+use std::collections::BTreeMap;
+
+use countdown_content::Hold;
+use countdown_model::{Refusal, SharePath};
+
+use super::wording::{deepest, named};
+
+/// `None` if nothing is `held`.
+pub(super) fn about(held: &BTreeMap<SharePath, Hold>) -> Option<String> {
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for (path, cause) in held {
+        by_cause.entry(*cause).or_default().push(path.clone());
+    }
+    let questions = by_cause.into_iter().map(|(cause, paths)| {
+        let paths = named(&deepest(paths));
+        match cause {
+            Hold::Outdated => format!(
+                "did not publish {paths}, which a later version has replaced or deleted; to put that \
+                 back, give --allow-revert with a --path for each"
+            ),
+        }
+    });
+    questions.reduce(|all, next| format!("{all}. It also {next}"))
+}
+
+/// Call it last. Exit code 0 would tell an owner that the share is as the folder has it.
+pub(super) fn require_none(held: &BTreeMap<SharePath, Hold>) -> Result<(), Refusal> {
+    about(held).map_or(Ok(()), |questions| {
+        Err(Refusal::BadInput(format!("`share` {questions}. Any other change was published")))
+    })
+}
