@@ -29,7 +29,7 @@ fn every_kind_of_name_in_a_fetched_copy_may_be_changed_and_deleted() {
         second.ok(&format!("{get}{options}"));
         publish(&cluster, "echo fixed > kept");
         shell(&cluster, "cd copy/b; rm -r empty link old two; echo edited > plate");
-        second.ok(&format!("{SHARE}{}", if is_all { "" } else { " --path b" }));
+        second.ok(&format!("{SHARE}{}", if is_all { "" } else { " --path b --delete" }));
         assert_eq!([names(&cluster, "a"), names(&cluster, "b")], ["other plate", "one plate"]);
         assert_eq!([newest(&cluster, "b/plate"), newest(&cluster, "kept")], ["edited", "fixed"]);
     }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 
 use crate::common::{Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
-use crate::reverts::{assert_behind, assert_conflict};
+use crate::reverts::{assert_behind, assert_conflict, question};
 use crate::true_copies::shell;
 
 fn share(words: &str) -> String {
@@ -70,8 +70,11 @@ fn so_do_tasks_in_a_scratch_folder_that_is_only_emptied() {
     for frames in ["1 2 3", "3 4", "5"] {
         let render = format!("for it in {frames}; do echo $it > job/sh/$it; done");
         shell(&cluster, &format!("rm -rf job/*; mkdir -p job/sh; {render}"));
-        admin.ok(&share("job --path sh --wait"));
+        let ran = admin.run(&share("job --path sh --wait"));
+        assert_eq!(ran.code, if frames == "1 2 3" { 0 } else { 2 }, "{ran:?}");
     }
+    admin.ok(&share("job --path sh --wait --keep-deleted"));
+    admin.ok(&share("job --path sh --wait"));
     admin.ok("prune reel --keep 1");
     for frame in 1..=5 {
         assert_eq!(newest(&cluster, &format!("sh/{frame}")), frame.to_string());
@@ -87,6 +90,11 @@ fn with_a_scratch_folder() -> Cluster {
     cluster
 }
 
+#[track_caller]
+fn assert_asks(cluster: &Cluster, words: &str) {
+    assert!(question(&cluster.admin(), &share(words)).contains("with --delete to delete that"));
+}
+
 #[test]
 fn a_task_that_rendered_nothing_deletes_no_frames_unless_it_is_told_to() {
     for task in ["true", "mkdir job/sh", "mkdir job/sh; echo scene > job/sh/scene"] {
@@ -96,11 +104,11 @@ fn a_task_that_rendered_nothing_deletes_no_frames_unless_it_is_told_to() {
         write(cluster.path("other/sh/9"), "9");
         admin.ok(&share("other --path sh"));
         shell(&cluster, &format!("rm -r job/*; {task}"));
-        for _ in 0..2 {
-            assert!(admin.refused(2, &job).contains("--allow-shrink"));
+        for option in ["", "", " --allow-shrink"] {
+            assert!(question(&admin, &format!("{job}{option}")).contains("with --delete"));
         }
         assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 9 scene", "1"]);
-        admin.ok(&format!("{job} --allow-shrink"));
+        admin.ok(&format!("{job} --delete"));
         assert_eq!(names(&cluster, "sh"), if task.contains("scene") { "9 scene" } else { "9" });
     }
 }
@@ -110,7 +118,7 @@ fn a_scratch_folder_that_was_once_shared_whole_deletes_no_frames_either() {
     let cluster = with_a_scratch_folder();
     cluster.admin().ok(&share("job --allow-shrink --wait"));
     shell(&cluster, "rm -r job/*; mkdir job/sh; echo 4 > job/sh/4");
-    cluster.admin().ok(&share("job --path sh --wait"));
+    assert_asks(&cluster, "job --path sh --wait");
     assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "1"]);
 }
 
@@ -119,9 +127,9 @@ fn nor_does_an_emptied_job_that_leaves_out_its_path() {
     let cluster = with_a_scratch_folder();
     cluster.admin().ok(&share("job --path sh --wait"));
     shell(&cluster, "rm -r job/*");
-    assert!(cluster.admin().refused(2, &share("job")).contains("was emptied"));
+    assert!(question(&cluster.admin(), &share("job")).contains("was emptied"));
     shell(&cluster, "mkdir job/sh; echo 4 > job/sh/4");
-    cluster.admin().ok(&share("job"));
+    assert_asks(&cluster, "job");
     assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene");
     cluster.admin().ok(&share("job --delete-unseen --path sh/2"));
     assert_eq!(names(&cluster, "sh"), "1 3 4 scene");
@@ -137,17 +145,17 @@ fn a_shorter_retake_does_not_empty_a_shares_only_folder() {
 }
 
 #[test]
-fn nor_does_an_exclude_empty_a_jobs() {
+fn a_jobs_exclude_is_no_loss() {
     let cluster = with_a_scratch_folder();
     shell(&cluster, "for it in a b c; do echo $it > job/sh/$it.tmp; done");
     cluster.admin().ok(&share("job --path sh"));
-    shell(&cluster, "rm job/sh/1; echo 4 > job/sh/3");
+    shell(&cluster, "echo 4 > job/sh/3");
     cluster.admin().ok(&share("job --path sh --exclude *.tmp"));
-    assert_eq!(names(&cluster, "sh"), "2 3 scene");
+    assert_eq!(names(&cluster, "sh"), "1 2 3 scene");
 }
 
 #[test]
-fn nor_do_renames_under_a_watch() {
+fn nor_are_its_renames_under_a_watch() {
     let cluster = with_a_scratch_folder();
     shell(&cluster, "cd job/sh; mkdir take; mv 1 2 3 take");
     cluster.admin().ok(&share("job --path sh"));
@@ -176,13 +184,17 @@ fn a_jobs_watch_leaves_deletions_to_a_plain_share_however_slowly_its_folder_is_e
         };
         delete("sh/3");
         assert_eq!(names(&cluster, "sh"), "1 2 3 scene");
-        cluster.admin().ok(&share("job --path sh"));
+        cluster.admin().ok(&share("job --path sh --delete"));
         assert_eq!(names(&cluster, "sh"), "1 2 scene");
+        eventually("the watch has seen the answer", || {
+            let told = fs::read_to_string(cluster.path("told")).unwrap();
+            told.contains("no longer in trouble").then_some(())
+        });
 
         delete("sh/1");
         shell(&cluster, &format!("{emptying}; echo 4 > job/sh/4"));
         eventually("it goes on", || names(&cluster, "sh").contains('4').then_some(()));
-        cluster.admin().ok(&share("job --path sh --wait"));
+        assert_asks(&cluster, "job --path sh --wait");
         assert_eq!(names(&cluster, "sh"), "1 2 4 scene");
     }
 }
@@ -202,6 +214,39 @@ fn a_jobs_watch_takes_no_lost_frame_for_a_rename_of_an_equal_one() {
         });
         assert!(names(&cluster, "sh").contains(lost), "{change}: {told}");
     }
+}
+
+#[test]
+fn a_jobs_watch_reports_a_lost_frame_and_publishes_the_rename_of_an_equal_one() {
+    let cluster = with_a_scratch_folder();
+    shell(&cluster, "cd job/sh; echo black | tee 1 2 3");
+    cluster.admin().ok(&share("job --path sh --wait"));
+    let _watch = cluster.admin().start(&share("job --path sh --watch"));
+    shell(&cluster, "rm job/sh/1");
+    let is_reported = || cluster.admin().json("shares").to_string().contains("keeps `sh/1`");
+    eventually("it is reported", || is_reported().then_some(()));
+    shell(&cluster, "mv job/sh/2 job/sh/4");
+    eventually("it is renamed", || (names(&cluster, "sh") == "1 3 4 scene").then_some(()));
+}
+
+#[test]
+fn a_jobs_watch_deletes_if_it_is_told_to() {
+    let cluster = with_a_scratch_folder();
+    cluster.admin().ok(&share("job --path sh --wait"));
+    let _watch = cluster.admin().start(&share("job --path sh --watch --delete"));
+    shell(&cluster, "rm job/sh/1");
+    eventually("it has gone", || (names(&cluster, "sh") == "2 3 scene").then_some(()));
+}
+
+#[test]
+fn a_job_may_rename_what_it_has_fetched() {
+    let cluster = with_a_scratch_folder();
+    let admin = cluster.admin();
+    admin.ok(&share("job --path sh --wait"));
+    admin.ok(&format!("get {} copy", admin.ok("grant reel --to admin --reads 99 --path sh")));
+    shell(&cluster, "mv copy/sh/1 copy/sh/4");
+    admin.ok(&share("copy --path sh"));
+    assert_eq!(names(&cluster, "sh"), "2 3 4 scene");
 }
 
 #[test]
@@ -235,7 +280,7 @@ fn a_jobs_watch_publishes_a_deletion_if_there_is_no_mirror() {
 
 #[test]
 fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_told_to() {
-    for (options, code) in [(" --path sh --wait", 0), (" --wait", 2)] {
+    for options in [" --path sh --wait", " --wait"] {
         let cluster = Cluster::with(1, 1);
         let (admin, line) = (cluster.admin(), share(&format!("job{options}")));
         let render = |frames: &str| {
@@ -249,11 +294,11 @@ fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_t
         admin.ok("mirror add reel --to peer-1");
         render("3 4");
         let ran = admin.run(&line);
-        assert!(ran.code == code && ran.stderr.contains("keeps `sh/1`, `sh/2`"), "{ran:?}");
+        assert!(ran.code == 2 && ran.stderr.contains("keeps `sh/1`, `sh/2`"), "{ran:?}");
         assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "1"]);
 
         write(cluster.path("job/sh/1"), "retake");
-        assert_eq!(admin.run(&line).code, code);
+        assert_eq!(admin.run(&line).code, 2);
         assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "retake"]);
         render("5 6");
         admin.ok(&format!("{line} --delete-unseen"));
@@ -268,11 +313,11 @@ fn a_backup_with_no_record_deletes_no_later_work_and_a_synced_deletion_is_asked_
     shell(&cluster, &format!("{copy}; echo later > reel/later"));
     admin.ok(&share("reel --wait"));
     shell(&cluster, "rsync -a --delete copy/ reel");
-    assert!(admin.refused(2, &share("reel")).contains("`later`"));
+    assert!(question(&admin, &share("reel")).contains("`later`"));
     assert_eq!(newest(&cluster, "later"), "later");
 
     shell(&cluster, "echo later > copy/later; rm copy/1; rsync -a --delete -@-1 copy/ reel");
-    assert!(admin.refused(2, &share("reel")).contains("`1`"));
+    assert!(question(&admin, &share("reel")).contains("`1`"));
     assert_eq!(names(&cluster, ""), "1 2 3 4 5 6 later");
     admin.ok(&share("reel --allow-shrink"));
     assert_eq!(names(&cluster, ""), "2 3 4 5 6 later");
@@ -372,7 +417,8 @@ fn a_copy_of_the_main_folder_does_not_undo_a_job() {
     let admin = cluster.admin();
     shell(&cluster, "cp -a reel copy && echo fixed > copy/a/plate");
     for words in ["copy", "copy --path shots", "copy --path a", "copy"] {
-        admin.ok(&share(words));
+        // All that it has in `shots` is an earlier take.
+        assert_eq!(admin.run(&share(words)).code, if words.ends_with("shots") { 2 } else { 0 });
         assert_has_the_jobs_work(&cluster);
     }
     assert_eq!(newest(&cluster, "a/plate"), "fixed");
@@ -402,7 +448,8 @@ fn nor_does_an_older_copy_pass_for_a_new_take_with_or_without_its_dates_or_its_r
                 "rm -rf old bare; mkdir bare; cp {dates} backup old; cp {dates} backup/* bare"
             ),
         );
-        assert_behind(&admin, &share("old --path sh"), "`sh/1`, `sh/2`, `sh/cut`");
+        assert_behind(&admin, &share("old"), "`sh/1`, `sh/2`, `sh/cut`");
+        assert!(question(&admin, &share("old --path sh")).contains("publish `sh/1`, `sh/cut`"));
         assert!(admin.refused(2, &share("bare --path sh")).contains("to `sh/1`"));
         assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2", "third"]);
     }
@@ -503,7 +550,7 @@ fn a_watch_of_the_main_folder_goes_on_beside_a_jobs_shot() {
 }
 
 #[test]
-fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_that() {
+fn what_a_folder_has_lost_stays_only_if_another_device_holds_that() {
     let refill = "rm -r sh; mkdir sh; cp -p ../assets/* sh; echo 3 > sh/3";
     let new_take = "rm -r sh; mkdir sh; for it in 3 4 5; do echo $it > sh/$it; done";
     let in_place = format!("{new_take}; rm -r .countdown");
@@ -511,12 +558,12 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
     let stories = [
         (" --path sh", " --path sh", refill, "1 2 3 a b c", "3 a b c"),
         (" --path sh", " --path sh", "cp sh/1 sh/3; rm sh/[12abc]", "1 2 3 a b c", ""),
-        (" --path sh", " --path sh", "rm sh/[12]", "a b c", "a b c"),
+        (" --path sh", " --path sh", "rm sh/[12]", "1 2 a b c", "a b c"),
         (
             " --path sh",
             " --path sh",
             "cd sh; rm 1; for it in *; do mv $it x$it; done",
-            "x2 xa xb xc",
+            "1 x2 xa xb xc",
             "",
         ),
         ("", " --path sh", new_take, "1 2 3 4 5 a b c", "3 4 5"),
@@ -541,7 +588,7 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
             }
             shell(&cluster, &format!("cd job; {change}"));
             let ran = admin.run(&share(&format!("job{second}")));
-            let is_in_doubt = peers > 0 && (second.is_empty() || change == refill);
+            let is_in_doubt = peers > 0 && second != " --delete-unseen";
             assert_eq!(ran.code, if is_in_doubt { 2 } else { 0 }, "{ran:?}");
             assert_eq!(names(&cluster, "sh"), expected, "`{change}` with {peers} mirrors");
             cluster.agent(1).ok(&format!("get {} out", cluster.grant(99)));
@@ -588,7 +635,7 @@ fn new_modes_or_hard_links_do_not_empty_a_jobs_folder() {
         let cluster = with_a_scratch_folder();
         cluster.admin().ok(&share("job --path sh --wait"));
         shell(&cluster, &format!("{change}; rm job/sh/1; echo 4 > job/sh/3"));
-        cluster.admin().ok(&share("job --path sh"));
+        cluster.admin().ok(&share("job --path sh/1 --path sh/3"));
         assert_eq!(names(&cluster, "sh"), "2 3 scene", "{change}");
     }
 }
@@ -610,8 +657,7 @@ fn the_last_tasks_frames_stay_beside_an_equal_frame_or_a_texture_and_if_they_wer
         }
         shell(&cluster, &format!("cd {folder}/sh; rm 1 2 3; echo 4 > 4; {next}"));
         let ran = admin.run(&share(&format!("{folder} --path sh --wait")));
-        // With the equal frame, it has kept as many files as it has lost.
-        assert_eq!(ran.code, if next == "true" { 0 } else { 2 }, "{ran:?}");
+        assert_eq!(ran.code, 2, "{ran:?}");
         assert!(names(&cluster, "sh").starts_with("1 2 3 4"), "{first}; {next} in {folder}");
     }
 }
@@ -623,8 +669,8 @@ fn the_advice_after_a_rebuild_deletes_no_frame_of_a_job() {
     admin.ok(&share("job --path sh --wait"));
     shell(&cluster, "cd reel; rm 6; for it in *; do echo built again $it > $it; done");
     let ran = admin.run(&share("reel"));
-    assert!(ran.code == 2 && ran.stderr.contains("--allow-shrink to delete"), "{ran:?}");
-    admin.ok(&share("reel --allow-shrink"));
+    assert!(ran.code == 2 && ran.stderr.contains("--delete to delete"), "{ran:?}");
+    admin.ok(&share("reel --delete"));
     assert_eq!([names(&cluster, ""), names(&cluster, "sh")], ["1 2 3 4 5 sh/", "1 2 3 scene"]);
 }
 
@@ -636,7 +682,7 @@ fn a_tasks_empty_marker_is_no_rename_of_a_deleted_one() {
     cluster.admin().ok(&share("reel"));
     shell(&cluster, "rm reel/sh/first.done job/sh/*; touch job/sh/next.done; echo 4 > job/sh/4");
     cluster.admin().ok(&share("reel"));
-    cluster.admin().ok(&share("job --path sh"));
+    cluster.admin().ok(&share("job --path sh --keep-deleted"));
     assert_eq!(names(&cluster, "sh"), "1 2 3 4 next.done scene");
 }
 
@@ -648,7 +694,7 @@ fn an_emptied_scratch_folder_does_not_withdraw_an_excluded_frame() {
     cluster.admin().ok(&share("reel"));
     cluster.admin().ok(&share("reel --exclude /sh/1"));
     shell(&cluster, "rm job/sh/*; echo 4 > job/sh/4");
-    cluster.admin().ok(&share("job --path sh"));
+    assert_asks(&cluster, "job --path sh");
     cluster.admin().ok(&share("reel --unexclude /sh/1"));
     assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene");
 }

@@ -18,7 +18,7 @@ fn a_folder_whose_disk_is_gone_is_not_published_and_the_last_version_is_served_a
     fs::rename(cluster.path("reel"), cluster.path("unmounted")).unwrap();
     fs::create_dir(cluster.path("reel")).unwrap();
     let refusal = admin.refused(2, "share reel --name reel");
-    assert!(refusal.contains("0 files") && refusal.contains("--allow-shrink"), "{refusal}");
+    assert!(refusal.contains("is new to the share") && refusal.contains("its disk"), "{refusal}");
 
     fs::rename(cluster.path("unmounted"), cluster.path("reel")).unwrap();
     let cap = cluster.grant(10);

@@ -35,6 +35,14 @@ pub fn assert_behind(device: &Device, line: &str, paths: &str) {
     assert!(ran.code == 0 && ran.stderr.contains(&format!("behind at {paths};")), "{ran:?}");
 }
 
+/// Runs a `share` that must hold something back, and publish the rest. Returns what it says.
+#[track_caller]
+pub fn question(device: &Device, line: &str) -> String {
+    let ran = device.run(line);
+    assert!(ran.code == 2 && ran.stderr.contains("Any other change was published"), "{ran:?}");
+    ran.stderr
+}
+
 /// Runs a `share` that must be refused for just these `paths`.
 #[track_caller]
 pub fn assert_conflict(device: &Device, line: &str, paths: &str) {
@@ -249,9 +257,9 @@ fn a_path_leaves_alone_the_folders_that_its_owner_lacks() {
         shell(&cluster, "rm -rf own/a && mkdir -p own/a/shot && touch own/a/shot/f");
         cluster.device("peer-1").ok(share);
         shell(&cluster, change);
-        assert!(cluster.device("peer-1").refused(2, share).contains("was emptied"));
+        assert!(question(&cluster.device("peer-1"), share).contains("was emptied"));
         assert_eq!(names(&cluster, "a"), "other plate shot/");
-        cluster.device("peer-1").ok(&format!("{share} --allow-shrink"));
+        cluster.device("peer-1").ok(&format!("{share} --delete"));
         assert_eq!(names(&cluster, "a"), "other plate");
     }
 }
@@ -595,7 +603,7 @@ fn a_new_owners_old_copy_does_not_bring_back_a_deleted_shot() {
     let own = format!("{SECOND} --path c");
     for _ in ["as a new owner", "once it has published"] {
         assert_conflict(&second, "share bare --name reel --path b", "`b/plate`");
-        second.ok(&format!("{SECOND} --path b"));
+        assert!(question(&second, &format!("{SECOND} --path b")).contains("publish `b/plate`"));
         second.ok(&own);
     }
     assert_eq!(names(&cluster, "."), "a/ c/ kept log");
@@ -638,7 +646,7 @@ fn a_first_path_does_not_count_as_having_seen_the_rest() {
     admin.ok("mirror add reel --to peer-1");
     for step in ["cp -a reel copy", "rm copy/b/secret"] {
         shell(&cluster, step);
-        second.ok(&format!("{SECOND} --path b --wait"));
+        second.ok(&format!("{SECOND} --path b --wait --delete"));
     }
     second.ok("prune reel --keep 1");
     assert!(admin.refused(2, FIRST).contains("to `b/secret` in"));

@@ -1,6 +1,7 @@
 //! Each slip that makes a folder lose files, beside the ordinary work that looks most like it.
 
 use crate::common::Cluster;
+use crate::reverts::question;
 use crate::true_copies::shell;
 
 /// What becomes of the file `sh/1`, which every change loses or replaces.
@@ -55,11 +56,12 @@ fn play(first: &str, later: &str, stories: &[Story]) {
             wrong.push(format!("{story}: {outcome:?}, not {expected:?}: {}", runs[0].stderr));
         } else if runs[1].stderr.contains("--keep-deleted") {
             let keeps = number % 2 == 0;
-            let answer = if keeps { " --keep-deleted" } else { " --allow-shrink" };
+            let answer = if keeps { " --keep-deleted" } else { " --delete" };
             let runs = [share(&format!("{later}{answer}")), share(later)];
+            let repeated = if !keeps && later.ends_with("sh/1") { 3 } else { 0 };
             assert_eq!(
                 (runs[0].code, runs[1].code, is_served()),
-                (0, 0, keeps),
+                (0, repeated, keeps),
                 "{story}: {runs:?}"
             );
             assert!(keeps || !runs[1].stderr.contains("behind"), "{story}: {runs:?}");
@@ -71,34 +73,40 @@ fn play(first: &str, later: &str, stories: &[Story]) {
 #[test]
 fn in_a_jobs_folder_that_adds_files() {
     let stories = [
-        ("the next task", "2", "rm *; w 3", Stays),
-        ("the next task, with its log", "log", "rm 1; w 2; e log", Stays),
+        ("the next task", "2", "rm *; w 3", Asks),
+        ("the next task, with its log", "log", "rm 1; w 2; e log", Asks),
         (
             "one of many equal marks stays",
             "2 3 0.done-mark 1.done-mark 2.done-mark 3.done-mark",
             "rm [1-3]*; w 4",
-            Stays,
+            Asks,
         ),
-        ("each task has its marks", "2 1.done-mark 2.done-mark", "rm *; w 3 3.done-mark", Stays),
+        ("each task has its marks", "2 1.done-mark 2.done-mark", "rm *; w 3 3.done-mark", Asks),
         (
             "a mark stays, and more frames go",
             "2 3 4 0.done-mark 1.done-mark 2.done-mark",
             "rm [1-4]*; w 5",
-            Stays,
+            Asks,
         ),
-        ("a scene stays", "2 scene", "rm 1 2; w 3", Stays),
-        ("frames in numbered folders", "7/f.exr 8/f.exr scene2", "rm -r 1 7 8; w cut.mov", Stays),
-        ("a texture stays", "2 3 sky_4k scene", "rm 1 2 3; w 4", Stays),
-        ("a frame has an old one's bytes", "2 3 4 scene", "cp 2 5; rm 1 2 3 4; w 6", Stays),
-        ("a frame is rendered again", "2 3 4 scene", "rm 1 2 3 4; w 4 5", Stays),
+        ("a scene stays", "2 scene", "rm 1 2; w 3", Asks),
+        ("frames in numbered folders", "7/f.exr 8/f.exr scene2", "rm -r 1 7 8; w cut.mov", Asks),
+        ("a texture stays", "2 3 sky_4k scene", "rm 1 2 3; w 4", Asks),
+        ("a frame has an old one's bytes", "2 3 4 scene", "cp 2 5; rm 1 2 3 4; w 6", Asks),
+        ("a frame is rendered again", "2 3 4 scene", "rm 1 2 3 4; w 4 5", Asks),
         ("the same, in a short task", "2 scene", "rm 1 2; w 2 3", Asks),
         ("many assets stay", "2 a b c", "rm 1 2; w 3 4", Asks),
         ("many assets are copied in again", "2 a b c", "rm *; w 3 4 a b c", Asks),
         ("a lone frame beside a texture", "sky_4k", "rm 1; w 2", Asks),
         ("a lone black frame follows another", "scene", "cp 1 2; rm 1", Asks),
         ("a deletion beside a new frame", "f.1.exr f.2.exr", "rm 1; w f.3.exr", Asks),
-        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Stays),
+        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Asks),
+        ("four of five equal files go", "; tee a b c d < 1", "rm 1 a b c; w 2", Asks),
+        ("a copy has the date too", "2", "cp -p 1 3; rm 1", Asks),
+        ("one of two twins is renamed", "; cp -p 1 2", "mv 2 3; rm 1", Asks),
+        ("both are", "; cp -p 1 2", "mv 2 3; mv 1 4", Goes),
         ("a rename beside a new frame", "2", "mv 1 3; w 4", Goes),
+        ("a rename of a file that was copied in", "; touch -d yesterday 1", "mv 1 3", Goes),
+        ("the frames are numbered anew", "2", "mv 2 3; mv 1 2", Goes),
     ];
     play(" --path sh", " --path sh", &stories);
 }
@@ -110,13 +118,17 @@ fn in_a_jobs_folder_that_adds_none() {
         ("a task fails, and its scene stays", "2 scene", "rm 1 2", Asks),
         ("a task fails, with its assets copied in", "a b c", "rm *; w a b c", Asks),
         ("all that is kept is written again", "2 3 log", "rm 1; w 2 3; e log", Asks),
-        ("a trim", "2 3", "rm 1", Goes),
-        ("a trim and a retake", "2 3", "rm 1; e 2", Goes),
-        ("a trim after a chmod", "2 3", "chmod g+w *; rm 1", Goes),
-        ("a trim and renames", "2 3", "rm 1; mv 2 4; mv 3 5", Goes),
+        ("a trim", "2 3", "rm 1", Asks),
+        ("a trim and a retake", "2 3", "rm 1; e 2", Asks),
+        ("a trim after a chmod", "2 3", "chmod g+w *; rm 1", Asks),
+        ("a trim and renames", "2 3", "rm 1; mv 2 4; mv 3 5", Asks),
     ];
     play(" --path sh", " --path sh", &stories);
-    play(" --path sh", " --path sh/1", &[("a deletion by name", "2", "rm 1; w 3", Goes)]);
+    let answered = stories.map(|(name, files, change, _)| (name, files, change, Goes));
+    play(" --path sh", " --path sh --delete", &answered);
+    let by_name =
+        [("a deletion", "2", "rm 1; w 3", Goes), ("a frame's task fails", "", "rm 1", Asks)];
+    play(" --path sh", " --path sh/1", &by_name);
 }
 
 #[test]
@@ -130,12 +142,8 @@ fn in_a_main_folder() {
         ("a new take", "2 a b", "rm 1 2; w 3 4", Goes),
         ("all is renamed", "2 3", "mkdir new; mv 1 2 3 new", Goes),
     ];
-    play(
-        "",
-        " --path sh",
-        &[&stories[..], &[("the next task", "2", "rm *; w 3 4", Stays)]].concat(),
-    );
     stories.push(("the next task, or a rebuild", "2", "rm *; w 3 4", Asks));
+    play("", " --path sh", &stories);
     play("", "", &stories);
 }
 
@@ -169,10 +177,10 @@ fn a_run_of_one_path_does_not_vouch_for_the_losses_of_another() {
     for (first, change) in [(" --path a --path b", "rm a/* b/*"), ("", "rm -r .countdown b/1")] {
         let cluster = shared_with(first);
         shell(&cluster, &format!("{VERBS}\ncd reel; {change}; w a/3 a/4"));
-        cluster.admin().ok("share reel --name reel --path a");
-        assert!(cluster.admin().refused(2, "share reel --name reel --path b").contains("`b/1`"));
+        cluster.admin().ok("share reel --name reel --path a --keep-deleted");
+        assert!(question(&cluster.admin(), "share reel --name reel --path b").contains("`b/1`"));
         shell(&cluster, "rm reel/a/3");
-        cluster.admin().ok("share reel --name reel --path a");
+        cluster.admin().ok("share reel --name reel --path a/3");
     }
 }
 
@@ -180,27 +188,31 @@ fn a_run_of_one_path_does_not_vouch_for_the_losses_of_another() {
 fn a_job_may_put_a_link_in_the_place_of_its_folder() {
     let cluster = shared_with(" --path a --path b");
     let line = "share reel --name reel --path a";
-    for change in ["w a/latest/1", "rm -r a/latest; w a/v2/1; ln -s v2 a/latest"] {
+    for change in ["w a/latest/1", "mv a/latest a/v1; w a/v2/1; ln -s v2 a/latest"] {
         shell(&cluster, &format!("{VERBS}\ncd reel; {change}"));
         cluster.admin().ok(line);
     }
 }
 
 #[test]
-fn a_link_replaces_most_of_a_jobs_files_if_the_refusals_advice_is_followed() {
-    let cluster = shared_with(" --path a --path b");
-    let (admin, line) = (cluster.admin(), "share reel --name reel --path a");
-    shell(
-        &cluster,
-        &format!("{VERBS}\ncd reel/a; w latest/3 latest/4 latest/5 ../b/plate-with-a-long-name"),
-    );
-    admin.ok(&format!("{line} --path b --wait"));
-    shell(&cluster, &format!("{VERBS}\ncd reel/a; rm -r latest; w v2/6; ln -s v2 latest"));
-    assert!(admin.refused(2, line).contains("--allow-revert with a --path"));
-    admin.refused(2, &format!("{line}/latest --allow-revert --keep-deleted"));
-    admin.ok(&format!("{line}/latest --allow-revert"));
-    admin.ok(line);
-    assert_eq!(cluster.agent(1).ok(&format!("cat {} a/latest/6", cluster.grant(9))), "v2/6");
+fn a_link_over_a_jobs_lost_files_waits_for_its_answer_and_holds_back_nothing_else() {
+    for answer in [" --delete", "/latest --allow-revert"] {
+        let cluster = shared_with(" --path a --path b");
+        let (admin, line) = (cluster.admin(), "share reel --name reel --path a");
+        let read = |path| cluster.agent(1).ok(&format!("cat {} {path}", cluster.grant(9)));
+        shell(&cluster, &format!("{VERBS}\ncd reel/a; w latest/3 latest/4 ../b/a-long-name"));
+        admin.ok(&format!("{line} --path b --wait"));
+        shell(&cluster, &format!("{VERBS}\ncd reel/a; rm -r latest; w v2/6; ln -s v2 latest"));
+        for _ in 0..2 {
+            let told = question(&admin, line);
+            assert!(told.contains("did not publish `a/latest`") && told.contains("--delete"));
+            assert_eq!([read("a/v2/6"), read("a/latest/3")], ["v2/6", "latest/3"]);
+        }
+        admin.refused(2, &format!("{line}/latest --allow-revert --keep-deleted"));
+        admin.ok(&format!("{line}{answer}"));
+        admin.ok(line);
+        assert_eq!(read("a/latest/6"), "v2/6");
+    }
 }
 
 #[test]
@@ -216,11 +228,11 @@ fn a_jobs_marked_frames_outlast_a_link_and_its_standing_options() {
 
     work("rm -r latest; w v2/5; ln -s v2 latest");
     for option in ["", " --allow-shrink", " --allow-revert"] {
-        admin.refused(2, &format!("{line}{option}"));
+        question(&admin, &format!("{line}{option}"));
         assert_eq!(frame(), "latest/1", "{option}");
     }
     work("rm latest");
-    admin.ok(&format!("{line} --allow-shrink"));
+    question(&admin, &format!("{line} --allow-shrink"));
     assert_eq!(frame(), "latest/1");
 }
 
@@ -253,8 +265,8 @@ fn a_later_tasks_black_frame_is_no_rename_of_one_that_was_retaken() {
         };
         task("job", "echo black > 1; echo 0 > 0; echo 9 > 9", "");
         task("retake", "echo good > 1", " --allow-revert");
-        (0..tasks_between).for_each(|_| task("job", "echo 2 > 2", ""));
-        task("job", "echo 3 > 3; echo black > 4", "");
+        (0..tasks_between).for_each(|_| task("job", "echo 2 > 2", " --keep-deleted"));
+        task("job", "echo 3 > 3; echo black > 4", " --keep-deleted");
     }
 }
 

@@ -1,6 +1,5 @@
 //! Tells an owner what a publication has done with the folder's changes, or why it was refused.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::bail;
@@ -8,7 +7,6 @@ use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_receiver::{Delivered, Replaceable};
 
-use super::Share;
 use super::ignore_texts::as_meant;
 use super::start::Start;
 use super::withdrawals::{Withdrawals, require_no_doubt};
@@ -55,62 +53,14 @@ pub(super) fn require_current_ignore_file(
     Ok(())
 }
 
-/// The two answers to a doubt. `--delete-unseen` alone would also delete other folders' work.
-const ANSWERS: &str = "check that its disks are mounted, and add --allow-shrink to delete that, or --keep-deleted to keep it";
-
-impl Share {
-    /// Names what an emptied folder leaves in the share. With no new work, its owner may have
-    /// meant to delete that, so a single run must not succeed.
-    pub(super) fn review_spared(&self, proposal: &Proposal, out: Output) -> Result<(), Refusal> {
-        let (in_doubt, kept): (Vec<_>, Vec<_>) =
-            proposal.spared.iter().cloned().partition(|it| proposal.in_doubt.contains(it));
-        let goes_on = self.watch && (in_doubt.is_empty() || !self.paths.is_empty());
-        if proposal.is_only_emptied && !self.keep_deleted && !goes_on {
-            return Err(Refusal::BadInput(format!(
-                "nothing was published, as this folder was emptied or put back, and has no new work; \
-                 it lacks {}; {ANSWERS}",
-                named(&deepest(proposal.spared.clone()))
-            )));
-        }
-        if !kept.is_empty() {
-            let why = if self.keep_deleted { "as asked," } else { "this folder was emptied, so" };
-            out.note(format_args!(
-                "{why} the share keeps {}; to delete a file, give --delete-unseen and its --path",
-                named(&deepest(kept))
-            ));
-        }
-        // A wait can fail for one of these, if no mirror had copied it.
-        if (self.watch || self.wait) && !in_doubt.is_empty() {
-            out.note(doubt(in_doubt));
-        }
-        Ok(())
+/// Names what `--keep-deleted` leaves in the share.
+pub(super) fn tell_kept(proposal: &Proposal, out: Output) {
+    if !proposal.spared.is_empty() {
+        out.note(format_args!(
+            "as asked, the share keeps {}; to delete a file, give --delete-unseen and its --path",
+            named(&deepest(proposal.spared.clone()))
+        ));
     }
-}
-
-/// Call it last. Exit code 0 would tell an owner that the files which it deleted have left the share.
-pub(super) fn require_no_doubtful_losses(proposal: &Proposal) -> Result<(), Refusal> {
-    if proposal.in_doubt.is_empty() {
-        return Ok(());
-    }
-    let doubt = doubt(proposal.in_doubt.iter().cloned().collect());
-    Err(Refusal::BadInput(format!("the new work was published, but {doubt}")))
-}
-
-fn doubt(paths: Vec<SharePath>) -> String {
-    format!(
-        "the share keeps {}, in case this folder was emptied or put back; {ANSWERS}",
-        named(&deepest(paths))
-    )
-}
-
-/// Names the deletions that a job's watch has not published.
-pub(super) fn undecided(paths: &BTreeSet<SharePath>) -> Option<String> {
-    let paths = Some(deepest(paths.iter().cloned().collect())).filter(|it| !it.is_empty())?;
-    Some(format!(
-        "keeps {} in the share, as a job's folder may be being emptied; to delete that, run \
-         `share` without --watch",
-        named(&paths)
-    ))
 }
 
 /// `--allow-revert` alone would also undo whatever else the folder is behind at, so it is never advised.

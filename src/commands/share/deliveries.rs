@@ -150,6 +150,7 @@ impl Share {
             excludes: Vec::new(),
             unexcludes: Vec::new(),
             allow_shrink: false,
+            delete: false,
             keep_deleted: false,
             allow_exposure: false,
             allow_revert: false,

@@ -70,14 +70,14 @@ impl Share {
         ShareRecords::new(&context.home).review(&client).await?;
         let round = Round { deletions: self.deletions(&only, None), only, ..Round::default() };
         let shared = self.publish(context, &client, &library, round).await?;
-        questions::require_none(&round::proposal(&shared).held)?;
-        Ok(shared.proposal.iter().try_for_each(changes::require_no_doubtful_losses)?)
+        Ok(questions::require_none(&round::proposal(&shared).held)?)
     }
 
     /// A watch that has published says which deletions are `due`.
     fn deletions(&self, only: &Option<Scope>, due: Option<BTreeSet<SharePath>>) -> Deletions {
         match due {
             _ if self.keep_deleted => Deletions::Kept,
+            _ if self.delete => Deletions::Stated,
             Some(_) if only.as_ref().is_none_or(|it| it.covers(&SharePath::root())) => {
                 Deletions::Published
             }

@@ -19,6 +19,9 @@ pub struct Share {
     /// delete what an emptied folder has lost
     #[arg(long)]
     pub(super) allow_shrink: bool,
+    /// Delete from the share the files that this folder has lost, and do not ask
+    #[arg(long, conflicts_with = "keep_deleted")]
+    pub(super) delete: bool,
     /// Keep in the share the mirrored files that this folder no longer has, as for a scratch folder
     #[arg(long, conflicts_with = "delete_unseen")]
     pub(super) keep_deleted: bool,

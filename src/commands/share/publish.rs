@@ -17,7 +17,7 @@ use super::start::Start;
 use super::turn::PublishingTurn;
 use super::unconfirmed::settle_for_lost_receivers;
 use super::withdrawals::Withdrawals;
-use super::{Share, changes, later_work, presence};
+use super::{Share, changes, later_work, presence, questions};
 use crate::commands::mirror;
 use crate::context::Context;
 
@@ -98,7 +98,13 @@ impl Share {
             client.leave_to_mirrors(self.name.clone(), has_left).await?;
         }
         if let Some(awaited) = &awaited {
-            mirror::wait(client, &self.name, awaited, context.out).await?;
+            let waited = mirror::wait(client, &self.name, awaited, context.out).await;
+            // It can fail for a lost file that no mirror had copied.
+            if let (Err(_), Some(questions)) = (&waited, questions::about(&proposal(&shared).held))
+            {
+                context.out.note(format_args!("`share` {questions}"));
+            }
+            waited?;
         } else {
             mirror::prompt(client, &self.name, |_| true, context.out).await;
         }
@@ -158,15 +164,14 @@ impl Share {
                 Ok(shared) => shared,
                 Err(error) => return self.overtaken_or(error, client, &start).await,
             };
-            // The files that seem lost may have new names or successors that the watch has not looked at.
-            let Proposal { spared, undecided, .. } = proposal(&shared);
-            if !(spared.is_empty() && undecided.is_empty())
-                && round.only.iter().any(|it| *it != scope)
-            {
+            // The files that seem lost may have new names that the watch has not looked at.
+            if !proposal(&shared).spared.is_empty() && round.only.iter().any(|it| *it != scope) {
                 widened.clone_from(&round.only);
                 continue;
             }
-            self.review_spared(proposal(&shared), context.out)?;
+            if self.keep_deleted {
+                changes::tell_kept(proposal(&shared), context.out);
+            }
             let changes = &proposal(&shared).merge.changes;
             let (draft, rules) =
                 (Draft { shared: &shared, scope: &scope, changes }, &mut start.rules);

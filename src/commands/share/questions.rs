@@ -16,9 +16,19 @@ pub(super) fn about(held: &BTreeMap<SharePath, Hold>) -> Option<String> {
     let questions = by_cause.into_iter().map(|(cause, paths)| {
         let paths = named(&deepest(paths));
         match cause {
+            Hold::Lost => format!(
+                "keeps {paths} in the share, in case this folder was emptied or put back; check that \
+                 its disks are mounted, and share it with --delete to delete that, or --keep-deleted \
+                 to keep it"
+            ),
+            Hold::InPlaceOfLost => format!(
+                "did not publish {paths}, which would replace a folder of those files; --delete \
+                 publishes it"
+            ),
             Hold::Outdated => format!(
-                "did not publish {paths}, which a later version has replaced or deleted; to put that \
-                 back, give --allow-revert with a --path for each"
+                "did not publish {paths}, which a later version has replaced or deleted; fetch the \
+                 later one with `get --delete`, or put this one back with --allow-revert and a --path \
+                 for each"
             ),
         }
     });

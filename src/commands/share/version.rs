@@ -79,6 +79,7 @@ impl Share {
             has_new_excludes: start.has_new_rules(),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink && is_first,
+            may_lose_half: self.delete && is_first,
             deletes_nothing: round.delivered.is_some(),
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
@@ -194,9 +195,13 @@ impl Share {
     fn refusal(&self, error: LibraryError, out: Output) -> Refusal {
         match error {
             LibraryError::Shrunk(loss) => shrunk(&self.folder, loss),
+            LibraryError::Stranger if self.delete_unseen => Refusal::BadInput(format!(
+                "nothing was published, as {error}; check the folder, its disk and --name. Only if it is \
+                 to replace the share, add --allow-shrink"
+            )),
             LibraryError::Stranger => Refusal::BadInput(format!(
-                "nothing was published, as `{}` is new to `{}`, and has under half of its files or \
-                 bytes; check the folder, its disk and --name. Only if every reader of `{1}` may see \
+                "nothing was published, as `{}` is new to the share `{}`, and does not look like \
+                 it; check the folder, its disk and --name. Only if every reader of `{1}` may see \
                  this folder's files, add them with a --path for each top name",
                 shown(&self.folder),
                 self.name

@@ -1,12 +1,12 @@
 //! `share --watch`: publishes a folder's changes as its files settle.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use countdown_client::Client;
-use countdown_content::{Change, LastRecord, Library, Proposal, Shared, Watched, Withheld};
+use countdown_content::{Change, Hold, LastRecord, Library, Proposal, Shared, Watched, Withheld};
 use countdown_mirror::ShareRecords;
 use countdown_model::excludes::ShareExcludes;
 use countdown_model::{Hash, Name, Outcome, Refusal, Scope, SharePath};
@@ -29,6 +29,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const EXCLUDES_INTERVAL: Duration = Duration::from_secs(5);
 /// A report is repeated, since it may have failed, or a plain `share` may have ended it.
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// How often a watch looks again at what it holds back. An owner's answer changes no file, so it has no event.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a watch that ends tries to tell the group so.
 const FAREWELL: Duration = Duration::from_secs(1);
 
@@ -59,8 +61,10 @@ struct State {
     undecided: Undecided,
     last_record: LastRecord,
     deletions: PendingDeletions,
-    /// See [`Proposal::undecided`]. Each attempt looks at them again, as new work may show an emptying.
-    undecided_deletions: BTreeSet<SharePath>,
+    /// See [`Proposal::held`].
+    held: BTreeMap<SharePath, Hold>,
+    /// When to look at those again.
+    review_at: Option<Instant>,
 }
 
 /// A watch that has begun to look at its folder.
@@ -105,6 +109,10 @@ impl Watch<'_> {
         let (mut state, mut is_first_try) = (State::default(), true);
         backlog.add(vec![SharePath::root()]);
         loop {
+            if state.review_at.is_some_and(|at| at <= Instant::now()) {
+                backlog.add(state.held.keys().cloned().collect());
+                state.review_at = None;
+            }
             if let Some(changed) = backlog.due(Instant::now()) {
                 match self.attempt(changed, &mut state).await {
                     Ok((unfinished, rested)) => {
@@ -138,12 +146,11 @@ impl Watch<'_> {
     /// will have rested.
     async fn attempt(
         &self,
-        mut changed: Vec<SharePath>,
+        changed: Vec<SharePath>,
         state: &mut State,
     ) -> Result<(BTreeSet<SharePath>, Option<Instant>)> {
         let Self { share, context, client, library, ref only } = *self;
         let watched = self.watched();
-        changed.extend(state.undecided_deletions.iter().cloned());
         let is_narrow = changed.iter().all(|path| watched.covers(path));
         let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
         let looking = match &mut state.looking {
@@ -157,7 +164,7 @@ impl Watch<'_> {
             deletions: share
                 .deletions(only, state.root.map(|_| state.deletions.due(Instant::now()))),
             watched: Some(seen.clone()),
-            changes: state.root.map(|it| (it, changes)),
+            changes: state.root.map(|it| (it, changes.clone())),
             resumed: state.resumed,
             undecided: state.undecided.clone(),
             last_record: state.last_record.clone(),
@@ -174,12 +181,12 @@ impl Watch<'_> {
         let (_, withheld) = Withheld::split(&looking.excludes.patterns);
         unfinished.retain(|path| !withheld.0.contains_key(path));
         let rested = seen.keep_only(&unfinished);
-        let Proposal { merge, put_off, undecided, .. } =
-            proposal.expect("a published version has one");
-        if let Some(news) = super::changes::undecided(&(&undecided - &state.undecided_deletions)) {
-            context.out.note(format_args!("the watch {news}"));
+        let Proposal { merge, put_off, held, .. } = proposal.expect("a published version has one");
+        state.held.retain(|path, _| changes.as_ref().is_some_and(|it| !it.covers(path)));
+        state.held.extend(held);
+        if !state.held.is_empty() {
+            state.review_at.get_or_insert(Instant::now() + REVIEW_INTERVAL);
         }
-        state.undecided_deletions = undecided;
         unfinished.extend(put_off.iter().cloned());
         let has_added_files = merge.changes.iter().any(Change::is_an_addition);
         let due = state.deletions.update(put_off, has_added_files, Instant::now());
@@ -211,7 +218,8 @@ impl Watch<'_> {
 impl State {
     fn trouble(&self) -> Option<String> {
         let undecided = self.undecided.lock().expect("no holder panics").clone();
-        undecided.or_else(|| self.looking.as_ref()?.watcher.trouble())
+        let held = || super::questions::about(&self.held);
+        undecided.or_else(|| self.looking.as_ref()?.watcher.trouble()).or_else(held)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A file that is fetched back from an earlier version is published, or `share` fails and names it.
 
-use crate::common::{Cluster, eventually};
+use crate::common::{Cluster, Ran, eventually};
 use crate::folder_in_use::names;
 use crate::reverts::{assert_behind, newest};
 use crate::true_copies::shell;
@@ -12,7 +12,7 @@ fn with_a_first_version(holder: &str) -> (Cluster, String) {
     let cluster = Cluster::with(1, 1);
     shell(
         &cluster,
-        "mkdir -p reel/sh; cd reel; for it in a b c sh/1 sh/2; do echo $it > $it; done",
+        "mkdir -p reel/sh; cd reel; for it in a b c sh/1 sh/2; do echo $it > $it; done; seq 9 > a",
     );
     cluster.admin().ok(SHARE);
     cluster.admin().ok("mirror add reel --to peer-1");
@@ -68,7 +68,8 @@ fn what_another_folder_took_away_comes_back_only_as_the_refusal_advises() {
             admin.ok(&format!("get {cap} {folder}"));
             let line = format!("share {folder} --name reel");
             for _ in 0..2 {
-                let told = admin.refused(2, &format!("{line}{options}"));
+                let Ran { code, stderr: told, .. } = admin.run(&format!("{line}{options}"));
+                assert_eq!(code, 2, "{folder}{options} after `{slip}`: {told}");
                 assert!(told.contains("`sh/1`") && told.contains("--allow-revert"), "{told}");
             }
             admin.ok(&format!("{line} --allow-revert --path sh/1"));

@@ -7,9 +7,8 @@
 //! - Sharing one's own shot is never refused, nor is a folder that is up to date.
 //! - A watch publishes all that is finished.
 //!
-//! The one exception is a job's folder that loses most of its files, or loses one and adds one, as for its next
-//! task. Just then the lost files stay, `share` says so, and the option that it names deletes them.
-//! A job's watch names each deletion, and leaves it to its owner.
+//! The one exception is a job's folder that loses a file. The file stays, `share` fails and a watch says so, and
+//! the option that they name deletes it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
@@ -64,15 +63,8 @@ struct Owner {
     /// The looks at which it last shared all of its folder, and last had a watch.
     shared_at: usize,
     watched_at: usize,
-    since_shot: SinceShot,
-}
-
-/// What has happened in a folder since its shot was last shared by hand.
-#[derive(Default)]
-struct SinceShot {
+    /// Whether it has had a watch since its shot was last shared by hand.
     was_watched: bool,
-    changed: BTreeSet<String>,
-    deleted: BTreeSet<String>,
 }
 
 struct Studio<'a> {
@@ -146,7 +138,7 @@ impl<'a> Studio<'a> {
             disk: None,
             shared_at: 0,
             watched_at: 0,
-            since_shot: SinceShot::default(),
+            was_watched: false,
         };
         let mut studio = Self {
             cluster,
@@ -367,7 +359,7 @@ impl<'a> Studio<'a> {
         let notes = File::options().create(true).append(true).open(self.owners[at].watch_notes());
         self.owners[at].watch =
             Some(Process::start(self.command(at, &line).stderr(notes.unwrap())));
-        self.owners[at].since_shot.was_watched = true;
+        self.owners[at].was_watched = true;
         "starts a watch".into()
     }
 
@@ -380,50 +372,19 @@ impl<'a> Studio<'a> {
         }
         // A path that is neither on disk nor in the share is taken for a slip.
         let codes: &[_] = if top.join(shot).exists() { &[0] } else { &[0, 3] };
-        if self.may_seem_emptied(at, ending) {
-            options += self.option_for_emptied(at, &options, ending, codes);
+        if self.is_a_job(at) {
+            options += self.option_for_losses(at, &options, ending, codes);
         }
         if self.share(at, &options, codes) == 0 && !ending.is_empty() {
             self.excluded.insert(ending);
         }
         self.inspect();
         assert!(self.has_shot_of(at), "{} has not published its shot", DEVICES[at]);
-        write(self.owners[at].watch_notes(), "");
-        let Owner { since_shot, watch, .. } = &mut self.owners[at];
-        *since_shot = SinceShot { was_watched: watch.is_some(), ..SinceShot::default() };
+        self.owners[at].was_watched = self.owners[at].watch.is_some();
     }
 
-    /// Whether the manual lets the folder count as emptied, with `ending` excluded too. That is exact,
-    /// unless a watch may have looked at any moment.
-    fn may_seem_emptied(&self, at: usize, ending: &str) -> bool {
-        let Owner { files, saving, since_shot, .. } = &self.owners[at];
-        if at + 1 < DEVICES.len() || self.part == Part::MainWithPlates {
-            return false;
-        }
-        let counts = |path: &&String| self.is_in_shot(at, path, ending);
-        let is_kept = |path: &&String| {
-            !since_shot.changed.contains(*path) && saving.as_ref().is_none_or(|it| it.0 != **path)
-        };
-        if since_shot.was_watched {
-            return !since_shot.deleted.is_empty();
-        }
-        let own = Vec::from_iter(files.keys().filter(counts));
-        let has_addition = own.iter().any(|path| !self.newest.contains_key(*path));
-        let (has_lost_most, has_untouched) =
-            (self.has_lost_most(at, ending), own.iter().any(is_kept));
-        !self.leftovers(at, ending).is_empty()
-            && (has_addition
-                || (has_lost_most && self.has_new_work(at, ending))
-                || (self.part == Part::Shot && (has_lost_most || !has_untouched)))
-    }
-
-    fn has_lost_most(&self, at: usize, ending: &str) -> bool {
-        let own = self.owners[at].files.iter().filter(|it| self.is_in_shot(at, it.0, ending));
-        let is_open =
-            |path: &String| self.owners[at].saving.as_ref().is_some_and(|it| it.0 == *path);
-        let same =
-            own.filter(|&(path, state)| self.newest.get(path) == Some(state) && !is_open(path));
-        self.leftovers(at, ending).len() > same.count()
+    fn is_a_job(&self, at: usize) -> bool {
+        at + 1 == DEVICES.len() && self.part != Part::MainWithPlates
     }
 
     fn has_new_work(&self, at: usize, ending: &str) -> bool {
@@ -443,50 +404,28 @@ impl<'a> Studio<'a> {
         paths.filter(|path| !self.owners[at].files.contains_key(*path)).cloned().collect()
     }
 
-    /// Checks that an emptied folder deletes nothing unasked. Returns the option that does.
-    fn option_for_emptied(
+    /// Checks that a job deletes nothing unasked, and publishes all else. Returns the option that deletes.
+    fn option_for_losses(
         &mut self,
         at: usize,
         options: &str,
         ending: &'static str,
         codes: &[i32],
     ) -> &'static str {
-        if self.owners[at].since_shot.was_watched {
-            let ran = self.run_share(at, options, |ran| ran.code != 6);
-            let is_refused = ran.code == 2 && ran.stderr.contains("has no new work");
-            let is_in_doubt = ran.code == 2 && ran.stderr.contains("new work was published");
-            let is_published = ran.code == 0 || is_in_doubt;
-            self.excluded.extend(Some(ending).filter(|it| is_published && !it.is_empty()));
-            self.inspect();
-            let asks = is_in_doubt || (is_refused && self.part == Part::Shot);
-            assert!(
-                codes.contains(&ran.code) || (asks && !self.leftovers(at, "").is_empty()),
-                "{ran:?}"
-            );
-            assert!(!self.has_new_work(at, ending), "{ran:?}");
-            if ran.stderr.contains("was emptied") || self.owners[at].has_watch_said("was emptied") {
-                return DELETE;
-            }
-            assert!(self.has_shot_of(at), "{ran:?}");
-            return "";
-        }
-        let has_new_work = self.has_new_work(at, ending);
-        let (code, option) = if has_new_work && self.has_lost_most(at, ending) {
-            (0, DELETE)
-        } else {
-            (2, " --allow-shrink")
-        };
         let (lost, ran) =
             (self.leftovers(at, ending), self.run_share(at, options, |ran| ran.code != 6));
-        eprintln!("  its folder counts as emptied: exit {}", ran.code);
-        assert!(
-            ran.code == code && ran.stderr.contains("was emptied") && ran.stderr.contains(option),
-            "{ran:?}"
-        );
-        self.excluded.extend(Some(ending).filter(|it| has_new_work && !it.is_empty()));
+        self.excluded.extend(Some(ending).filter(|it| ran.code != 3 && !it.is_empty()));
         self.inspect();
-        assert_eq!((self.leftovers(at, ending), self.has_new_work(at, ending)), (lost, false));
-        option
+        assert!(!self.has_new_work(at, ending), "{ran:?}");
+        let left = self.leftovers(at, ending);
+        // A watch may have published a file since the last look, or lost one before any mirror had it.
+        assert!(self.owners[at].was_watched || left == lost, "{lost:?} became {left:?}: {ran:?}");
+        if left.is_empty() {
+            assert!(codes.contains(&ran.code), "{ran:?}");
+            return "";
+        }
+        assert!(ran.code == 2 && ran.stderr.contains("with --delete to delete"), "{ran:?}");
+        " --delete"
     }
 
     fn share(&self, at: usize, options: &str, codes: &[i32]) -> i32 {
@@ -542,9 +481,9 @@ impl<'a> Studio<'a> {
         eventually("every watch has published its shot", || {
             self.inspect();
             let job = DEVICES.len() - 1;
-            if self.owners[job].has_watch_said("emptied") && self.may_seem_emptied(job, "") {
+            if self.owners[job].has_watch_said("watch keeps") && self.is_a_job(job) {
                 for path in self.leftovers(job, "") {
-                    self.share(job, &format!(" --path {path}{DELETE}"), &[0, 3]);
+                    self.share(job, &format!(" --path {path} --delete"), &[0, 3]);
                 }
             }
             let (_, folders) = self.list();
@@ -617,7 +556,7 @@ impl<'a> Studio<'a> {
 }
 
 impl Owner {
-    /// What its watches have said since its shot was last shared by hand.
+    /// What its watches have said.
     fn watch_notes(&self) -> PathBuf {
         self.top.with_extension("notes")
     }
@@ -659,8 +598,6 @@ impl Owner {
 
     fn note(&mut self, path: &str, state: Option<State>) {
         self.history.entry(path.into()).or_insert_with(|| vec![None]).push(state.clone());
-        self.since_shot.changed.insert(path.into());
-        self.since_shot.deleted.extend(state.is_none().then(|| path.into()));
         match state {
             Some(state) => self.files.insert(path.into(), state),
             None => self.files.remove(path),

@@ -20,7 +20,7 @@ pub use self::dir::RecordDir;
 pub(crate) use self::disks::{Disk, View, identity, identity_by_birth};
 pub use self::later::LaterWork;
 pub use self::losses::Deletions;
-pub(crate) use self::losses::{Fate, Losses, Tally, put_off, spare};
+pub(crate) use self::losses::{Tally, put_off, spare};
 pub(crate) use self::record::Others;
 pub use self::record::{LastRecord, RECORD_FOLDER, Record, take_folders_turn};
 pub use self::rule::{Allowed, Change, Merge};

@@ -244,6 +244,7 @@ fn a_stale_copy_adds_its_own_changes_and_is_refused_only_at_a_conflict() {
 #[test]
 fn a_task_deletes_its_own_frames_and_anothers_only_when_told() {
     let mut show = Show::of("plate=1");
+    show.deletions = Deletions::Stated;
     show.work(ANN, "first sh", "sh/1=a sh/2=a").unwrap();
     assert_eq!(show.work(BOB, "second sh", "sh/3=b").unwrap(), "plate=1 sh/1=a sh/2=a sh/3=b");
     assert_eq!(show.work(ANN, "first sh", "sh/2=").unwrap(), "plate=1 sh/1=a sh/3=b");
@@ -365,6 +366,7 @@ fn after_an_unshare_a_job_publishes_its_frames_again() {
 #[test]
 fn the_librarys_record_follows_a_renamed_folder_and_is_not_its_successors() {
     let mut show = Show::of("plate=1");
+    show.deletions = Deletions::Stated;
     show.work(ANN, "job sh", ".countdown=taken sh/1=a sh/2=a").unwrap();
     if show.path("job").metadata().unwrap().created().is_err() {
         return eprintln!("skipped: it needs a disk that keeps times of birth");
@@ -446,10 +448,11 @@ fn nor_after_a_kill_if_it_had_all_of_the_share() {
 }
 
 #[test]
-fn a_job_may_rename_trim_and_delete_its_work_and_a_main_folder_replace_a_shot() {
+fn a_main_folder_may_replace_a_shot_and_a_job_that_says_so_may_trim_and_delete_its_work() {
     let mut show = Show::of("old/1=1 old/2=2");
     assert_eq!(show.work(ANN, "main old", "old= old/3=3").unwrap(), "old/3=3");
     show.work(ANN, "job sh", "sh/1=a sh/2=b sh/3=c").unwrap();
+    show.deletions = Deletions::Stated;
     let renamed = show.work(ANN, "job sh", "sh= sh/v/1=a sh/v/2=b sh/v/3=c sh/v/4=d");
     assert_eq!(renamed.unwrap(), "old/3=3 sh/v/1=a sh/v/2=b sh/v/3=c sh/v/4=d");
     let trimmed = show.work(ANN, "job sh", "sh/v/4= sh/v/3=e");
@@ -473,7 +476,7 @@ fn a_moved_or_renamed_file_is_untouched() {
     (1..=3).for_each(|number| fs::rename(frame(number), frame(number + 3)).unwrap());
     show.share(BOB, "job sh").unwrap();
     assert_eq!(show.files(), "sh/4=a sh/5=b sh/6=c z=5");
-    assert_eq!(show.work(BOB, "job sh", "sh/6=").unwrap(), "sh/4=a sh/5=b z=5");
+    assert_eq!(show.work(BOB, "job sh/6", "sh/6=").unwrap(), "sh/4=a sh/5=b z=5");
     assert_eq!(show.work(BOB, "job sh", "sh=").unwrap(), "sh/4=a sh/5=b z=5");
 }
 
@@ -619,6 +622,7 @@ fn a_fetched_copy_goes_on_from_what_it_fetched() {
 #[test]
 fn a_folder_that_takes_no_record_has_one_in_the_library_until_it_does() {
     let mut show = Show::of("plate=1");
+    show.deletions = Deletions::Stated;
     show.work(ANN, "job sh", ".countdown=taken sh/1=a sh/2=a sh/3=a").unwrap();
     assert_eq!(show.work(ANN, "job sh", "sh/1=").unwrap(), "plate=1 sh/2=a sh/3=a");
     show.work(ANN, "job sh/2", ".countdown= sh/2=b").unwrap();
@@ -900,6 +904,7 @@ fn it_is_refused_if_the_home_lacks_the_version_that_was_fetched() {
 fn a_file_that_a_job_deleted_under_release_0_4_stays_deleted() {
     let mut show = Show::of("a/cut=1 a/plate=1 b/own=1");
     show.copy("main", "job");
+    show.deletions = Deletions::Stated;
     assert_eq!(show.work(ANN, "job a", "a/cut=").unwrap(), "a/plate=1 b/own=1");
     show.forget_traces();
     as_release_0_5_left_it(&show, "main");

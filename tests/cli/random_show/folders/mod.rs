@@ -66,7 +66,7 @@ fn no_folder_undoes_what_it_has_not_seen_and_none_is_refused_its_own_work() {
 
 /// The steps above seldom take a file from a job's folder.
 #[test]
-fn a_jobs_lost_files_go_by_the_manuals_table() {
+fn a_jobs_lost_files_go_by_the_manual() {
     super::for_each_seed(|seed| {
         let cluster = Cluster::with(2, 1);
         let mut project = Project::new(&cluster, &["admin", "peer-1"], seed);

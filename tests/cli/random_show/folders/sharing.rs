@@ -107,10 +107,7 @@ impl Project<'_> {
     pub fn share(&mut self, name: &'static str, part: Option<&str>) {
         let insists: bool = self.random.random();
         let folder = &self.folders[name].1;
-        let (must_go, is_whole_again) =
-            (self.must_go(name, part), folder.is_main && part.is_none());
-        let may_be_emptied = self.history.may_be_emptied(folder, &must_go);
-        let may_be_only_emptied = may_be_emptied && !self.history.has_new_work(folder, part);
+        let must_go = self.must_go(name, part);
         let (fate, lost) = (self.fate(name, part), self.history.lost(folder, part));
         self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go, fate);
         for allows_revert in [false, true] {
@@ -118,12 +115,9 @@ impl Project<'_> {
             let line = self.share_line(name, asked);
             let ran = self.cluster.device(self.folders[name].0).once_available(&line);
             eprintln!("  {} runs `{line}`: exit {}, {fate:?}", self.folders[name].0, ran.code);
-            assert!(
-                !(is_whole_again && ran.code == 0 && ran.stderr.contains("was emptied")),
-                "a rebuild succeeds, though its old files stay: {ran:?}"
-            );
-            let has_kept_files = ran.code == 2 && ran.stderr.contains("new work was published");
-            if ran.code == 0 || has_kept_files {
+            let has_kept_files = ran.code == 2 && ran.stderr.contains("was emptied");
+            let is_outdated = ran.code == 2 && ran.stderr.contains("a later version has replaced");
+            if ran.code == 0 || has_kept_files || is_outdated {
                 self.share_time = started.elapsed();
                 let folder = &mut self.folders.get_mut(name).unwrap().1;
                 if has_kept_files {
@@ -133,11 +127,12 @@ impl Project<'_> {
                     self.history.on_not_asked(folder, part);
                 }
                 self.judge(name, asked);
+                let folder = &self.folders[name].1;
+                let is_due = part.is_some_and(|it| self.history.has_only_earlier_takes(folder, it));
+                assert!(is_outdated == is_due || (is_outdated && folder.has_met_holder), "{ran:?}");
                 return self.assert_have_met(fate, &lost);
             }
-            if !(may_be_only_emptied && ran.stderr.contains("was emptied")) {
-                self.history.on_refused(&self.folders[name].1, asked, &ran.stderr);
-            }
+            self.history.on_refused(&self.folders[name].1, asked, &ran.stderr);
             assert_eq!((ran.code, self.newest()), (2, self.history.newest()), "{ran:?}");
             if !insists {
                 return;
@@ -154,7 +149,7 @@ impl Project<'_> {
         let newest = self.history.newest();
         let has_met =
             |path| fate.is_none_or(|it| newest.contains_key(path) != (it == Fate::AreDeleted));
-        assert!(lost.iter().all(has_met), "the table has {fate:?} for {lost:?}");
+        assert!(lost.iter().all(has_met), "the manual has {fate:?} for {lost:?}");
     }
 
     /// The lost files that a main folder deletes even if it was emptied, as no mirror or other folder has them.
@@ -270,6 +265,9 @@ impl Project<'_> {
             _ => None,
         });
         let folder = &mut self.folders.get_mut(name).unwrap().1;
+        if device != owner {
+            self.history.before_fetch_by_holder(folder, part);
+        }
         self.history.on_fetched(folder, part, now.collect(), ran.code == 0);
         if device != owner {
             self.history.on_fetched_by_holder(folder, part);

@@ -90,9 +90,12 @@ impl Library {
             Some(newest) => excluded(newest, &excludes).map_err(unusable)?,
             None => Default::default(),
         };
-        let larger = versions_to_keep_up_with(&run, options, excluded.bytes)?;
+        let mut larger = versions_to_keep_up_with(&run, options, excluded.bytes)?;
         // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
         let is_new = is_whole && comparison.as_ref().is_some_and(|it| !it.has_base);
+        if options.may_lose_half && !is_new {
+            larger.iter_mut().for_each(|it| (it.files, it.bytes) = (0, 0));
+        }
         let is_all =
             is_new || comparison.as_ref().is_none_or(|it| it.is_in_step && !it.may_keep_losses());
         let disks =
@@ -142,7 +145,9 @@ impl Library {
                 comparison.add_superseded_files((&run, &scan), newest)?;
             }
             comparison.keep_shared_dates(&run, &mut scan, newest);
-            kept.extend(comparison.put_off.union(&comparison.undecided).cloned());
+            let held = comparison.set_held_files_aside();
+            leave_out(&mut scan, &held);
+            kept.extend(comparison.put_off.union(&held).cloned());
         }
         // A run that is refused is stored too, to spare the next its hashing.
         let merged = comparison.as_ref().map(Comparison::merge);

@@ -33,6 +33,8 @@ pub struct ShareOptions {
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
     pub allow_shrink: bool,
+    /// The same, unless the folder is new, or has lost a disk that is known.
+    pub may_lose_half: bool,
     /// The caller refuses a version that deletes a file, so fewer bytes are no sign of a missing disk.
     pub deletes_nothing: bool,
     /// For a caller that will come back for the files that are being written. They then stay as

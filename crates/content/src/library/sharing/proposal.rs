@@ -85,6 +85,10 @@ pub struct Publishing {
 /// Why a path stays as the share has it, until an owner decides. All else is published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hold {
+    /// The folder has lost it, perhaps only by being emptied or put back.
+    Lost,
+    /// A file or link has taken the name of a folder that has such files.
+    InPlaceOfLost,
     /// The folder has an earlier take than the share, and was shared for nothing else.
     Outdated,
 }
@@ -97,16 +101,10 @@ pub struct Proposal {
     pub lost: Vec<SharePath>,
     /// The paths that stay in the share, although the folder has lost them. Sorted.
     pub spared: Vec<SharePath>,
-    /// Whether it has lost some of those since its last run, and has no new work in their place.
-    pub is_only_emptied: bool,
     /// What the version leaves out, though the owner may have meant it.
     pub held: BTreeMap<SharePath, Hold>,
-    /// Those of them that their owner may have meant to delete.
-    pub in_doubt: BTreeSet<SharePath>,
-    /// Those of them that are as the folder had them, each with the number of a version that has it.
+    /// The spared paths that are as the folder had them, each with the number of a version that has it.
     pub spared_since: Vec<(SharePath, u64)>,
-    /// The deletions that the watch of a job's folder leaves to a plain `share`.
-    pub undecided: BTreeSet<SharePath>,
     /// The deletions that are not [due](Deletions::OnlyDue).
     pub put_off: BTreeSet<SharePath>,
     /// The changes that may put back what a version withdrew, for all that is recorded. Sorted.
@@ -170,9 +168,7 @@ pub(super) struct Comparison<'a> {
     ahead: Option<(Hash, u64)>,
     /// The rows that [are former](Recorded::is_former), which the rule does not see.
     former: Edits,
-    in_doubt: BTreeSet<SharePath>,
     pub held: BTreeMap<SharePath, Hold>,
-    pub undecided: BTreeSet<SharePath>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.

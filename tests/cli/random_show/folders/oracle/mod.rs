@@ -28,9 +28,7 @@ pub struct Folder {
     pub files: Files,
     /// Whether it has been shared or fetched to the end, or is a copy of such a folder.
     pub has_record: bool,
-    /// Whether it has been shared whole, or is a copy of such a folder.
-    was_whole: bool,
-    /// The same, by a run that was not killed, so that its record says so.
+    /// Whether it has been shared whole by a run that was not killed, or is a copy of such a folder.
     pub is_main: bool,
     /// Whether a whole `share` of it was ever begun.
     may_be_main: bool,
@@ -48,6 +46,8 @@ pub struct Folder {
     seen_formerly: BTreeMap<String, BTreeSet<usize>>,
     /// Whether its record may be from before the group was restored.
     pub has_met_restore: bool,
+    /// Whether a mere holder has fetched into it, so that it may have an earlier version.
+    pub has_met_holder: bool,
     /// The takes that it has itself published.
     published: BTreeSet<(String, usize)>,
     /// The takes that it has itself replaced or deleted in the share.
@@ -59,6 +59,8 @@ pub struct Folder {
     seen: BTreeMap<String, BTreeSet<usize>>,
     /// The same as it was before a run that published the path, and was killed.
     seen_before_kill: BTreeMap<String, BTreeSet<usize>>,
+    /// The same as it was before a mere holder's `get`, which may have gone back in time for all that it knew.
+    seen_before_get: BTreeMap<String, BTreeSet<usize>>,
 }
 
 /// One `share`.
@@ -167,15 +169,14 @@ impl History {
         folder.replaced = replaced;
     }
 
-    /// Whether `part` has a take that was never published.
-    pub fn has_new_work(&self, folder: &Folder, part: Option<&str>) -> bool {
-        let is_new = |take| !self.states.values().flatten().any(|it| *it == Some(take));
-        folder.files.iter().any(|(path, take)| covers(part, path) && is_new(*take))
+    /// Whether the folder has files in `part`, and the share has none of them.
+    pub fn has_only_earlier_takes(&self, folder: &Folder, part: &str) -> bool {
+        let mut files = folder.files.iter().filter(|it| covers(Some(part), it.0)).peekable();
+        files.peek().is_some() && files.all(|(path, take)| self.last(path) != Some(*take))
     }
 
-    /// Call it before a `share`. A folder that may have been emptied for another task, as may any job's
-    /// with new work, can count as never having had the files that it has lost, except those in `must_go`.
-    /// A known `fate` leaves less open.
+    /// Call it before a `share`. A job's folder, or one that may have been emptied, can count as never
+    /// having had the files that it has lost, except those in `must_go`. A known `fate` leaves less open.
     pub fn on_asked(
         &self,
         folder: &mut Folder,
@@ -183,25 +184,20 @@ impl History {
         must_go: &BTreeSet<String>,
         fate: Option<Fate>,
     ) {
-        let is_new = |(path, take): (&String, &usize)| {
-            covers(part, path) && self.may_have_had(folder, path) != [Some(*take)].into()
-        };
-        let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
+        let may_be_a_jobs = !folder.is_main;
         let may_be_emptied = self.may_be_emptied(folder, must_go);
         folder.may_be_main |= part.is_none();
         folder.may_be_reset |= part.is_some() && (may_be_emptied || !folder.refetched.is_empty());
-        if fate == Some(Fate::AreDeleted) || !(is_next_task || may_be_emptied || fate.is_some()) {
+        if fate == Some(Fate::AreDeleted) || !(may_be_a_jobs || may_be_emptied || fate.is_some()) {
             return;
         }
         for path in self.states.keys().filter(|it| covers(part, it) && !must_go.contains(*it)) {
             if folder.state(path).is_some() {
                 continue;
             }
-            if fate != Some(Fate::Stay) {
-                let rebuilt = self.last(path).filter(|_| folder.may_be_rebuilt);
-                let takes = self.may_have_had(folder, path).into_iter().chain([rebuilt]).flatten();
-                folder.doubts.extend(takes.map(|take| (path.clone(), take)));
-            }
+            let rebuilt = self.last(path).filter(|_| folder.may_be_rebuilt);
+            let takes = self.may_have_had(folder, path).into_iter().chain([rebuilt]).flatten();
+            folder.doubts.extend(takes.map(|take| (path.clone(), take)));
             folder.seen.entry(path.clone()).and_modify(|seen| seen.extend([0]));
         }
     }
@@ -228,7 +224,6 @@ impl History {
     #[track_caller]
     pub fn on_published(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
         folder.has_record = true;
-        folder.was_whole |= asked.part.is_none();
         folder.is_main |= asked.part.is_none();
         folder.may_be_rebuilt = false;
         for path in self.paths(folder, now) {
@@ -260,6 +255,7 @@ impl History {
             if covers(asked.part, &path) && own == after {
                 folder.rewritten.remove(&path);
                 folder.refetched.remove(&path);
+                folder.seen_before_get.remove(&path);
                 let is_put_back = |seen: &usize| seen + 1 < states.len() && states[*seen] == own;
                 if folder.seen(&path).iter().any(is_put_back) {
                     folder.put_back.extend(own.map(|take| (path.clone(), take)));
@@ -343,6 +339,15 @@ impl History {
         for (path, states) in self.states.iter().filter(|it| covers(part, it.0)) {
             let recurs = |take: &usize| states.iter().filter(|it| **it == Some(*take)).count() > 1;
             folder.put_back.extend(self.last(path).filter(recurs).map(|it| (path.clone(), it)));
+        }
+    }
+
+    /// Call it before a mere holder's `get` is judged.
+    pub fn before_fetch_by_holder(&self, folder: &mut Folder, part: Option<&str>) {
+        folder.has_met_holder = true;
+        for path in self.states.keys().filter(|it| covers(part, it)) {
+            let seen = self.places(folder, path);
+            folder.seen_before_get.entry(path.clone()).or_default().extend(seen);
         }
     }
 
@@ -456,6 +461,9 @@ impl History {
         seen.extend(
             folder.seen_before_kill.get(path).filter(|_| is_overtaken).into_iter().flatten(),
         );
+        let before_get = folder.seen_before_get.get(path).filter(|_| is_overtaken);
+        let is_back = |at: &&usize| self.states[path][**at] == self.last(path);
+        seen.extend(before_get.into_iter().flatten().filter(is_back));
         seen
     }
 

@@ -1,4 +1,4 @@
-//! The manual's table for scratch folders, in a share whose mirrors hold every file.
+//! The manual's rules for deleting files, in a share whose mirrors hold every file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,6 @@ use super::{Folder, History, State, covers};
 /// What becomes of a folder's lost files.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fate {
-    Stay,
     StayInDoubt,
     AreDeleted,
 }
@@ -31,30 +30,23 @@ impl History {
         {
             return None;
         }
-        let (mut lost, mut same, mut edited, mut added, mut outside) = (0, 0, 0, 0, 0);
+        let base = self.sure_base(folder)?;
+        if is_a_jobs && part.is_some_and(|it| !base.contains_key(it)) {
+            return Some(Fate::StayInDoubt);
+        }
+        let (mut lost, mut kept) = (0, 0);
         let (mut has_untouched, mut may_have_untouched) = (false, false);
-        for (path, had) in self.sure_base(folder)? {
+        for (path, had) in base {
             let own = folder.state(&path);
             if own.is_some() && own == had {
                 may_have_untouched = true;
                 has_untouched |=
                     !folder.rewritten.contains(&path) && !folder.refetched.contains(&path);
             }
-            match (covers(part, &path), had, own) {
-                (false, Some(_), Some(_)) => outside += 1,
-                (false, ..) | (_, None, None) => {}
-                (_, Some(_), None) => lost += 1,
-                (_, None, Some(_)) => added += 1,
-                _ if own == had => same += 1,
-                _ => edited += 1,
-            }
+            kept += usize::from(had.is_some() && own.is_some());
+            lost += usize::from(had.is_some() && own.is_none() && covers(part, &path));
         }
-        let has_lost_most = lost > same + outside + if is_a_jobs { 0 } else { edited };
-        if is_a_jobs && added + edited > 0 && lost > same {
-            Some(Fate::Stay)
-        } else if has_lost_most && part.is_some() && !has_untouched {
-            (!may_have_untouched).then_some(Fate::Stay)
-        } else if has_lost_most || !may_have_untouched || (is_a_jobs && added > 0) {
+        if lost > kept || !may_have_untouched {
             Some(Fate::StayInDoubt)
         } else {
             (has_untouched && !folder.may_be_reset).then_some(Fate::AreDeleted)

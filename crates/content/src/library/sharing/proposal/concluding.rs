@@ -2,7 +2,7 @@
 
 use countdown_model::{Hash, Scope, SharePath};
 
-use super::{Comparison, Proposal, unchanged};
+use super::{Comparison, Hold, Proposal, unchanged};
 use crate::base::{
     Change, Deletions, Edits, LastShared, Merge, Origin, Others, Recorded, Sides, Standing, State,
 };
@@ -27,7 +27,6 @@ impl Comparison<'_> {
         };
         let is_whole = only.covers(&SharePath::root());
         let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
-        let has_new_work = self.has_new_work();
         add_other_modes(&mut merge, scan);
         let doubtful_if_old = self.new_files_of_an_old_copy(run, &merge, only, newest);
         let is_going = self.others != Others::Required
@@ -51,11 +50,8 @@ impl Comparison<'_> {
         let own = spared.iter().filter(|it| self.paths[*it].base() == self.paths[*it].newest);
         Proposal {
             spared_since: own.map(|it| (it.clone(), self.paths[it].recorded.seen_in)).collect(),
-            is_only_emptied: !has_new_work && spared.iter().any(|it| !self.former.contains_key(it)),
-            in_doubt: &self.in_doubt & &merge.behind,
             spared,
             held: self.held,
-            undecided: self.undecided,
             put_off: self.put_off,
             excluded,
             doubtful: self.doubt.map_or(Vec::new(), |it| it.among(&merge, &self.paths, only)),
@@ -106,7 +102,7 @@ impl Comparison<'_> {
             let is_spared = sides.is_cleared && may_retake;
             let is_former = State::content(sides.base()).is_some()
                 && (is_spared || (!is_whole && sides.base() != sides.newest));
-            let is_in_doubt = self.in_doubt.contains(path);
+            let is_in_doubt = self.held.get(path) == Some(&Hold::Lost);
             if is_former || is_in_doubt {
                 let seen_in = sides.recorded.seen_in.max(next.seen_in);
                 let row = Recorded {

@@ -1,9 +1,14 @@
-//! Gathers the facts that decide which of the files that a folder has lost stay in the share.
+//! Decides which of the files that a folder has lost stay in the share.
+//!
+//! A job's folder is emptied for each task, so it deletes only what it is told to. A main folder's losses
+//! are deletions, unless it looks emptied or put back.
+
+use std::collections::{BTreeSet, HashSet};
 
 use countdown_model::{Refusal, Scope, SharePath};
 
-use super::{Comparison, unreadable};
-use crate::base::{self, Deletions, Fate, Losses, Recorded, Sides, Standing, State, Tally};
+use super::{Comparison, Hold, unreadable};
+use crate::base::{self, Deletions, Recorded, Sides, Standing, State, Tally};
 use crate::library::run::Run;
 use crate::library::scan::Scan;
 use crate::library::stored_version::StoredVersion;
@@ -15,99 +20,129 @@ impl Comparison<'_> {
         only: &Scope,
         newest: Option<&StoredVersion>,
     ) -> Result<(), Refusal> {
-        let (publishing, is_a_jobs) = (self.publishing, self.is_a_jobs());
-        if is_a_jobs && !publishing.deletions.are_trusted() {
+        let (publishing, is_whole) = (self.publishing, only.covers(&SharePath::root()));
+        let deletions = &publishing.deletions;
+        if self.is_a_jobs() && !deletions.are_trusted() {
             self.spare_lapsed_files((run, scan))?;
         }
+        // A job may begin by fetching its shot.
+        let is_a_jobs = self.is_a_jobs() || !(self.head.is_main || is_whole);
+        // A main folder's new losses are judged by themselves.
+        let mut doubts = if is_a_jobs { self.reopen_doubts() } else { HashSet::new() };
+        let sparing = self.sparing_items((run, scan), only, is_a_jobs)?;
+        self.note_reset((run, scan), only)?;
+        if !is_a_jobs {
+            doubts = self.reopen_doubts();
+        }
+        if is_a_jobs || matches!(deletions, Deletions::Confirmed | Deletions::Stated) {
+            doubts.clear();
+        }
+        if !(sparing.is_empty() && doubts.is_empty()) {
+            let stays = |path: &SharePath| {
+                doubts.contains(path) || sparing.iter().any(|item| item.covers(path))
+            };
+            self.spare((run, scan), only, newest, stays);
+        }
+        if let Deletions::OnlyDue(due) = deletions
+            && self.paths.values().any(Sides::is_lost)
+        {
+            self.put_off = base::put_off(&mut self.paths, |path| due.contains(path));
+        }
+        self.head.is_main |= is_whole;
+        Ok(())
+    }
+
+    /// Keeps in the share the lost files that may stay, and holds them unless that was asked for.
+    fn spare(
+        &mut self,
+        (run, scan): (&Run, &Scan),
+        only: &Scope,
+        newest: Option<&StoredVersion>,
+        may_stay: impl Fn(&SharePath) -> bool,
+    ) {
+        let publishing = self.publishing;
         let is_held = |path: &SharePath| {
             let copy = || newest.and_then(|it| it.copy_of(path).ok()?);
             !publishing.held_nowhere.contains(path)
                 && (publishing.held_elsewhere.iter().any(|it| it.covers(path))
                     || copy().is_none_or(|it| !it.is_gone(path)))
         };
-        for (item, fate) in self.sparing_fates((run, scan), only)? {
-            // The file or link that has taken a folder's name wins over a doubt, or if it is named.
-            let may_revert = publishing.allowed.revert && publishing.deletions != Deletions::Kept;
-            let may_replace = |path: &SharePath| {
-                fate == Fate::InDoubt || (may_revert && item.paths().contains(path))
-            };
-            let is_replaced = |it: &Sides| {
-                it.base() == Some(State::Folder) && State::content(it.folder).is_some()
-            };
-            let replaced = self.paths.iter().filter(|it| is_replaced(it.1) && may_replace(it.0));
-            let replaced = Vec::from_iter(replaced.map(|it| it.0.clone()));
-            // A file that no other device holds is not spared, as nobody could read it.
-            let spared = base::spare(&mut self.paths, |path, sides| {
-                item.covers(path)
-                    && !replaced.iter().any(|it| path.is_within(it))
-                    && (sides.base() != sides.newest || is_held(path))
-            });
-            // Where the share has another folder's file by now, the lost one is not served anyway.
-            let served =
-                spared.into_iter().filter(|it| self.paths[it].base() == self.paths[it].newest);
-            self.in_doubt.extend(served.filter(|_| fate == Fate::InDoubt));
+        let is_asked_for = publishing.deletions == Deletions::Kept;
+        let replaces_a_folder =
+            |it: &Sides| it.base() == Some(State::Folder) && State::content(it.folder).is_some();
+        let replacing = self.paths.iter().filter(|it| replaces_a_folder(it.1) && !is_asked_for);
+        let (winning, replacing): (BTreeSet<_>, BTreeSet<_>) = replacing
+            .map(|it| it.0.clone())
+            .partition(|it| publishing.allowed.revert && only.paths().contains(it));
+        let renamed =
+            if is_asked_for { HashSet::new() } else { self.old_names((run, scan), newest) };
+        // A file that no other device holds is not spared, as nobody could read it.
+        let spared = base::spare(&mut self.paths, |path, sides| {
+            may_stay(path)
+                && !renamed.contains(path)
+                && !path.lineage().any(|it| winning.contains(it))
+                && (sides.base() != sides.newest || is_held(path))
+        });
+        if is_asked_for || publishing.allowed.delete_unseen {
+            return;
         }
-        self.note_reset((run, scan), only)?;
-        self.add_earlier_doubts();
-        if let Deletions::OnlyDue(due) = &publishing.deletions
-            && self.paths.values().any(Sides::is_lost)
-        {
-            if is_a_jobs {
-                self.undecided = base::put_off(&mut self.paths, |path| !is_held(path));
-            }
-            self.put_off = base::put_off(&mut self.paths, |path| due.contains(path));
+        // Where the share has another folder's file by now, the lost one is not served anyway.
+        for path in spared.iter().filter(|it| self.paths[*it].base() == self.paths[*it].newest) {
+            let above = path.lineage().find_map(|it| replacing.get(it));
+            self.held.extend(above.map(|it| (it.clone(), Hold::InPlaceOfLost)));
+            self.held.insert(path.clone(), Hold::Lost);
         }
-        self.head.is_main |= only.covers(&SharePath::root());
-        Ok(())
     }
 
     /// The items of `only` whose lost files are not to be deleted.
-    fn sparing_fates(
+    fn sparing_items(
         &self,
         (run, scan): (&Run, &Scan),
         only: &Scope,
-    ) -> Result<Vec<(Scope, Fate)>, Refusal> {
-        let (deletions, is_whole) = (&self.publishing.deletions, only.covers(&SharePath::root()));
-        // A job may begin by fetching its shot.
-        let is_a_jobs = self.is_a_jobs() || !(self.head.is_main || is_whole);
-        if (deletions.are_trusted() && !is_a_jobs) || !self.paths.values().any(Sides::is_lost) {
+        is_a_jobs: bool,
+    ) -> Result<Vec<Scope>, Refusal> {
+        let deletions = &self.publishing.deletions;
+        if *deletions == Deletions::Stated || !self.paths.values().any(Sides::is_lost) {
             return Ok(Vec::new());
+        }
+        // The paths of a watch's later runs are not its owner's words.
+        let names_a_file = |item: &Scope| {
+            let is_a_file = |it: &Sides| State::content(it.base()).is_some();
+            !matches!(deletions, Deletions::OnlyDue(_))
+                && item.paths().iter().any(|it| self.paths.get(it).is_some_and(is_a_file))
+        };
+        let (mut sparing, mut others): (Vec<_>, Vec<_>) = only
+            .apart()
+            .partition(|it| *deletions == Deletions::Kept || (is_a_jobs && !names_a_file(it)));
+        if others.is_empty() || deletions.are_trusted() {
+            return Ok(sparing);
         }
         let is_untouched = self.untouched_test((run, scan));
         let tally_of = |scope: &Scope| {
             Tally::of(&self.paths, scope, |path| is_untouched(path, &self.paths[path].recorded))
         };
         let all = tally_of(only);
-        let mut excess = all.excess_of_lost(is_a_jobs);
-        if excess > 0 && !is_whole {
+        let was_reset = self.has_lost_record
+            || (self.paths.values())
+                .any(|it| it.is_lost() && Some(it.recorded.seen_in) <= self.head.reset_at);
+        if was_reset || self.has_lost_most(run, only, all)? || !self.any_row(&is_untouched)? {
+            others.retain(|item| if item == only { all } else { tally_of(item) }.has_deletion);
+            sparing.append(&mut others);
+        }
+        Ok(sparing)
+    }
+
+    /// Whether a run with this `tally` would delete more files than the whole folder has kept.
+    fn has_lost_most(&self, run: &Run, only: &Scope, tally: Tally) -> Result<bool, Refusal> {
+        let mut excess = tally.excess_of_lost();
+        if excess > 0 && !only.covers(&SharePath::root()) {
             self.any_row(|path, row| {
                 let is_a_file = State::content(row.had).is_some() && !row.is_former();
                 excess -= usize::from(is_a_file && !only.covers(path) && run.has(path));
                 excess == 0
             })?;
         }
-        let losses = Losses {
-            is_a_jobs,
-            is_whole,
-            was_reset: self.has_lost_record
-                || self
-                    .paths
-                    .values()
-                    .any(|it| it.is_lost() && Some(it.recorded.seen_in) <= self.head.reset_at),
-            has_untouched_file: self.any_row(&is_untouched)?,
-            has_lost_most: excess > 0,
-        };
-        // A job's watch deletes no such file anyway, and the next task's first frame may end the doubt.
-        let can_wait = self.is_a_jobs() && matches!(deletions, Deletions::OnlyDue(_));
-        let fates = only.apart().filter_map(|item| {
-            let tally = if item == *only { all } else { tally_of(&item) };
-            match losses.fate(tally, deletions) {
-                Fate::Deleted => None,
-                Fate::InDoubt if can_wait && !tally.has_addition => None,
-                fate => Some((item, fate)),
-            }
-        });
-        Ok(fates.collect())
+        Ok(excess > 0)
     }
 
     /// After this run the folder has a record and untouched files again, which must not vouch for what it has
@@ -125,27 +160,17 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Shows the rule the paths that an earlier run has left in doubt, and that the share still has.
-    fn add_earlier_doubts(&mut self) {
-        let deletions = &self.publishing.deletions;
-        let mut open = self.former.clone();
-        open.retain(|path, row| {
-            let is_open = |it: &Sides| it.newest == row.had && it.folder.is_none() && !it.is_unread;
-            row.standing == Standing::InDoubt && self.paths.get(path).is_some_and(is_open)
-        });
-        if open.is_empty() || *deletions == Deletions::Published {
-            return;
+    /// Shows the rule the paths that an earlier run has left in doubt, and that the share still has. Returns them.
+    fn reopen_doubts(&mut self) -> HashSet<SharePath> {
+        let mut open = HashSet::new();
+        for (path, row) in self.former.iter().filter(|it| it.1.standing == Standing::InDoubt) {
+            let Some(sides) = self.paths.get_mut(path) else { continue };
+            if sides.newest == row.had && sides.folder.is_none() && !sides.is_unread {
+                sides.recorded = Recorded { standing: Standing::Sure, ..*row };
+                open.insert(path.clone());
+            }
         }
-        for (path, row) in &open {
-            let recorded = Recorded { standing: Standing::Sure, ..*row };
-            self.paths.entry(path.clone()).and_modify(|it| it.recorded = recorded);
-        }
-        if *deletions != Deletions::Confirmed {
-            let spared = base::spare(&mut self.paths, |path, _| {
-                open.contains_key(path) && !self.publishing.held_nowhere.contains(path)
-            });
-            self.in_doubt.extend(spared.into_iter().filter(|_| *deletions != Deletions::Kept));
-        }
+        open
     }
 
     /// A job's next task does not withdraw the files that were excluded or unshared when its folder was emptied.

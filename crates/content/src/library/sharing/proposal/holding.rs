@@ -1,11 +1,23 @@
 //! Finds the files that a run leaves out, though its owner may have meant them.
 
+use std::collections::BTreeSet;
+
 use countdown_model::{Scope, SharePath};
 
 use super::{Comparison, Hold};
 use crate::base::{Merge, Sides, Standing, State};
 
 impl Comparison<'_> {
+    /// Has the held files that the folder has count as unchanged, and returns them.
+    pub fn set_held_files_aside(&mut self) -> BTreeSet<SharePath> {
+        let present = self.held.iter().filter(|it| *it.1 != Hold::Lost);
+        let present = BTreeSet::from_iter(present.map(|it| it.0.clone()));
+        for path in &present {
+            self.paths.entry(path.clone()).or_default().is_unread = true;
+        }
+        present
+    }
+
     /// To be behind is ordinary. But an item of `only` that has just earlier takes, or just what was fetched
     /// from an earlier version, can only have been shared to put those back.
     pub fn hold_outdated_items(&mut self, only: &Scope, merge: &Merge) {
