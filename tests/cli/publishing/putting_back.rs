@@ -50,14 +50,15 @@ fn so_it_is_under_a_watch() {
 }
 
 #[test]
-fn what_another_folder_took_away_comes_back_only_as_the_refusal_advises() {
+fn what_another_owner_took_away_comes_back_only_as_the_refusal_advises() {
     // The folder that fetches, and the options with which it is shared.
     for (folder, options) in [("new", ""), ("new", " --path sh"), ("laptop", ""), ("reel", "")] {
         for slip in ["rm other/sh/1", "echo bad > other/sh/1"] {
             let (cluster, cap) = with_a_first_version("admin");
             let admin = cluster.admin();
             shell(&cluster, &format!("cp -a reel other; {slip}"));
-            admin.ok("share other --name reel --wait");
+            admin.ok("owners reel --add peer-1");
+            cluster.device("peer-1").ok("share other --name reel --wait");
             if folder != "new" {
                 shell(&cluster, "rm reel/sh/1");
                 let now = admin.ok("grant reel --to admin --reads 99");
@@ -89,7 +90,7 @@ fn a_job_that_was_given_an_earlier_version_is_only_behind() {
         cluster.admin().ok(&format!("get {cap} job"));
         shell(&cluster, &format!("echo {frame} > job/sh/{frame}"));
         for _ in 0..2 {
-            let ran = cluster.admin().run("share job --name reel --path sh --keep-deleted");
+            let ran = cluster.admin().run("share job --name reel --path sh --keep-deleted --wait");
             assert!(ran.code == 0 && ran.stderr.contains("behind at `sh/1`"), "{ran:?}");
         }
     }

@@ -120,7 +120,8 @@ impl<'a> Comparison<'a> {
                 paths.insert(path, Sides { recorded, newest, ..Sides::default() });
             }
         }
-        let has_base = paths.values().any(|it| it.recorded.standing != Standing::Lapsed);
+        let has_base =
+            !former.is_empty() || paths.values().any(|it| it.recorded.standing != Standing::Lapsed);
         Ok(Self {
             publishing,
             record,
