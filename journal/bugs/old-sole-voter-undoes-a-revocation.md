@@ -1,6 +1,6 @@
 # An old copy of a sole voter undoes a revocation in a group of three
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -18,14 +18,10 @@ With no proof a grantor waits for every member that it knows, and this one knows
 
 ## Fix
 
-None was built. That disk is, byte for byte, the disk of a grantor that is still alone and has rebooted. If the later members are cut off from it, both also hear the same messages. So any rule that lets the one start by itself lets the other start too.
+A log whose latest membership has one voter is never adopted. That grantor waits for `--vouch`, or for its founder's `grantor add`. [The decision](../a-sole-voter-waits.md) has the options and the searches.
 
-| Option | Why not |
-|---|---|
-| A sole voter with no proof waits for `--vouch` or its founder | It closes the hole, but every group of one would stop at each reboot until a person came. Release 0.6 restarts by itself. This is the choice left to make |
-| It stops once a later member introduces itself | That only narrows the hole, to the time before they meet. It is a change to recovery, which the models do not cover yet |
-| `grantor remove` refuses to leave one member | A group can also be founded with one, and grow |
+The cost is a person after each reboot of a group of one.
 
 ## Test
 
-`scripts/known-bugs/operator/old-sole-voter-undoes-a-revocation.py` is expected to fail.
+`crates/grantor/tests/group/sole_voter.rs`, `tests/cli/rival_groups.rs`, and the searches that start from one founder in `testing/state-search/tests/recovery.rs`.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
-use countdown_grantor::{Grantor, GrantorConfig, Merging};
+use countdown_grantor::{Added, Grantor, GrantorConfig, Merging};
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{DeviceId, Name, Refusal, escape};
 use countdown_storage::FileDisk;
@@ -40,6 +40,9 @@ pub enum GrantorCommand {
         name: Name,
     },
     /// Add a waiting grantor to the group, or move one to a new address
+    ///
+    /// If it is the group's only grantor and has no proof of its data, this is your word that the data
+    /// is current, like --vouch. If that is untrue, a revocation may be undone.
     Add {
         #[arg(value_name = "KEY@ADDR", value_parser = endpoint)]
         member: Endpoint,
@@ -101,13 +104,25 @@ impl GrantorCommand {
                 if group.roster().members.iter().any(|known| known.device == member.device) {
                     context.home.save_hints(std::slice::from_ref(&member))?;
                 }
-                countdown_grantor::add(&group, member).await?;
+                if countdown_grantor::add(&group, member).await? == Added::OnFoundersWord {
+                    context.out.note(
+                        "the group's only grantor had no proof that its data is current, and has \
+                         taken your word for that",
+                    );
+                }
                 current_roster(context).await?
             }
             Self::Remove { member } => {
                 let member = find(&current_roster(context).await?, &member)?;
                 countdown_grantor::remove(&context.group()?, member).await?;
-                current_roster(context).await?
+                let roster = current_roster(context).await?;
+                if roster.members.len() == 1 {
+                    context.out.note(
+                        "one grantor is left. After each reboot it will wait until someone vouches \
+                         for its data, so add two more",
+                    );
+                }
+                roster
             }
             Self::Restore(restore) => match restore.run(context).await? {
                 Some(roster) => roster,

@@ -94,7 +94,11 @@ impl Stage {
     pub async fn grantor_named(&self, device: &str, snapshot_bytes: u64) -> Result<Grantor> {
         let (home, witness) = (self.home(device), self.runtime.path().join(device));
         let folder = home.grantor_dir();
+        // A fixture has no witness, and nobody can answer for a sole voter.
+        let is_alone = home.roster()?.is_some_and(|roster| roster.members.len() == 1);
         let config = GrantorConfig {
+            vouch: is_alone,
+            witness_gone: is_alone,
             open_disk: Box::new(move || Ok(FileDisk::with_witness(&folder, &witness, b"boot")?)),
             founder: Some(self.home("owner").identity()?.device()),
             snapshot_bytes,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use countdown_ledger::{Admission, Ledger};
 use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
-use countdown_model::{DeviceId, GroupId, Name, Outcome, Refusal, escape};
+use countdown_model::{DeviceId, GroupId, Name, Outcome, Position, Refusal, escape};
 use countdown_wire::{Connection, Group, Network};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -54,9 +54,18 @@ pub async fn restore(
     establish(&*network, members, |group| backup.restore(group, network.device(), trusted)).await
 }
 
+/// What [`add`] rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Added {
+    /// The grantor had proof of its data, or has copied the group's.
+    WithProof,
+    /// The group's only voter had no proof. The caller has vouched for its folder, as `--vouch` does.
+    OnFoundersWord,
+}
+
 /// Adds a grantor, moves one to a new address, or brings back one that has only its key left.
 /// Returns once it is a voting member. Safe to repeat.
-pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
+pub async fn add(group: &Group, newcomer: Endpoint) -> Result<Added, Refusal> {
     // Brings the roster up to date. The stored one must do if there is no majority, as this may be
     // the very member that the majority lacks.
     let lacks_majority = match group.query(Query::Myself).await {
@@ -64,11 +73,12 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
         answer => answer.err() == Some(Refusal::NoMajority),
     };
     let enlist = Opening::Enlist(group.roster());
-    match ask::<Result<(), Refusal>>(&**group.network(), &newcomer, enlist).await {
+    let basis = match ask::<Result<(), Refusal>>(&**group.network(), &newcomer, enlist).await {
+        Ok(Ok(())) => vouch_if_alone(group, &newcomer).await?,
         // One that has another founder may know the group already. The leader will find out.
-        Ok(Ok(())) | Err(Refusal::Denied(_)) => {}
+        Err(Refusal::Denied(_)) => Added::WithProof,
         Ok(Err(refusal)) | Err(refusal) => return Err(refusal),
-    }
+    };
     // Only a member can bring the majority back, so only that is worth the long wait.
     if lacks_majority && group.roster().members.iter().all(|it| it.device != newcomer.device) {
         return Err(Refusal::NoMajority);
@@ -86,9 +96,20 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
     let others = roster.members.iter().filter(|it| has_moved && it.device != newcomer.device);
     tokio::select! {
         biased;
-        added = adding => added.map(drop),
+        added = adding => added.map(|_| basis),
         never = join_all(others.map(tell)).then(|_| std::future::pending()) => never,
     }
+}
+
+/// A sole voter has no leader to copy from, so only its founder's word can bring it back.
+async fn vouch_if_alone(group: &Group, member: &Endpoint) -> Result<Added, Refusal> {
+    let roster = group.roster();
+    if roster.members.iter().any(|it| it.device != member.device) {
+        return Ok(Added::WithProof);
+    }
+    let word = Opening::Vouch(roster.group, group.seen_at_start());
+    let was_needed = ask::<Result<bool, Refusal>>(&**group.network(), member, word).await??;
+    Ok(if was_needed { Added::OnFoundersWord } else { Added::WithProof })
 }
 
 /// Removes a grantor for good, unless that would leave no working majority. Returns once its
@@ -229,9 +250,45 @@ pub(crate) async fn group_info(node: &Node) -> io::Result<Option<GroupInfo>> {
 
 /// The grantor's side of [`Opening::Enlist`].
 pub(crate) async fn accept_enlistment(node: &Node, roster: &Roster) -> Result<(), Refusal> {
-    let refused = |error: io::Error| Refusal::Denied(error.to_string());
+    // A roster decides whose keys may write the log.
+    opened_for_founder(node).await?;
+    let _joining = node.joining.lock().await;
+    node.join(roster).map_err(refused)?;
+    node.members().inspect(|members| members.learn(roster.members.clone()));
+    Ok(())
+}
+
+/// The grantor's side of [`Opening::Vouch`]. It asks for the proof that `--vouch` needs.
+pub(crate) async fn accept_word(
+    node: &Node,
+    group: GroupId,
+    seen: Position,
+) -> Result<bool, Refusal> {
+    let log = opened_for_founder(node).await?;
+    let is_alone = log.has_only_the_voter(node.config.network.device()).map_err(refused)?;
+    if !is_alone || node.replica().is_some() || node.roster().is_none_or(|it| it.group != group) {
+        return Ok(false);
+    }
+    let why = if log.last().is_none_or(|last| last.index < seen) {
+        "that grantor's folder is old, as this device has seen later entries; start it with its \
+         newest folder, or use `countdown grantor restore`"
+    } else if !log.last_witness_is_gone().map_err(refused)? {
+        "that grantor is the group's only voter, and the machine where it last worked may still hold \
+         its witness; `countdown status` says what to do"
+    } else {
+        node.phase.send_modify(|phase| phase.has_founders_word = true);
+        return Ok(true);
+    };
+    Err(Refusal::Denied(why.into()))
+}
+
+fn refused(error: io::Error) -> Refusal {
+    Refusal::Denied(error.to_string())
+}
+
+/// `--founder` outlives its device's removal, so the ledger must not know of one.
+async fn opened_for_founder(node: &Node) -> Result<Log, Refusal> {
     let log = opened(node).await.map_err(refused)?;
-    // A roster decides whose keys may write the log, and `--founder` outlives its device's removal.
     let state = match node.replica() {
         Some(replica) => Some(replica.core.state.read().clone()),
         None => log.replay().await.map_err(refused)?,
@@ -240,10 +297,7 @@ pub(crate) async fn accept_enlistment(node: &Node, roster: &Roster) -> Result<()
     if founder == Some(Admission::Removed) {
         return Err(Refusal::Removed);
     }
-    let _joining = node.joining.lock().await;
-    node.join(roster).map_err(refused)?;
-    node.members().inspect(|members| members.learn(roster.members.clone()));
-    Ok(())
+    Ok(log)
 }
 
 /// Waits for the disk, since only that shows whether the grantor is blank.

@@ -140,15 +140,14 @@ impl Node {
         let current = log.starts().is_current(me);
         let asks_to_vouch = std::mem::take(vouched);
         let vouched = asks_to_vouch && (self.config.witness_gone || log.last_witness_is_gone()?);
-        let witnessed = log.witnessed() && log.last_witness()?.is_believed();
-        let trust = rule::at_start(empty, witnessed, current, vouched);
-        match trust {
-            Trust::Proven => {}
-            Trust::Vouched => log.change_starts(|starts| starts.vouch(me)).await?,
-            Trust::Recovering => {
-                recovery::recover(self, &members, &mut log, condition, asks_to_vouch).await?;
-                self.counters.recoveries.add(1);
-            }
+        let is_believed = log.last_witness()?.is_believed(log.has_only_the_voter(me)?);
+        let mut trust = rule::at_start(empty, log.witnessed() && is_believed, current, vouched);
+        if trust == Trust::Recovering {
+            trust = recovery::recover(self, &members, &mut log, condition, asks_to_vouch).await?;
+            self.counters.recoveries.add(1);
+        }
+        if trust == Trust::Vouched {
+            log.change_starts(|starts| starts.vouch(me)).await?;
         }
         log.take_as_voted(0, me).await?;
         log.witness().await?;

@@ -76,6 +76,8 @@ pub struct Phase {
     pub trouble: String,
     /// A majority held another ledger. It stays up only to say so.
     pub outvoted: bool,
+    /// The founder has vouched for `log`, as that of a sole voter.
+    pub has_founders_word: bool,
 }
 
 impl Node {
@@ -121,7 +123,7 @@ impl Node {
         if let Some(log) = log {
             let _ = log.store.close().await;
         }
-        self.phase.send_modify(|phase| phase.log = None);
+        self.phase.send_modify(|phase| (phase.log, phase.has_founders_word) = (None, false));
     }
 
     pub fn replica(&self) -> Option<Arc<Replica>> {
@@ -141,7 +143,7 @@ impl Node {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let Phase { members, log, replica, trouble, outvoted } = self.phase.borrow().clone();
+        let Phase { members, log, replica, trouble, outvoted, .. } = self.phase.borrow().clone();
         let held_back = || ReplicaStatus {
             release: countdown_model::Release::THIS,
             role: if members.is_some() { Role::Recovering } else { Role::Learner },

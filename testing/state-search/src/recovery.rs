@@ -46,7 +46,7 @@ pub struct Bounds {
     pub returns: u8,
     /// With one, the history begins under an [`Earlier`] release.
     pub upgrades: u8,
-    /// Starts with `--vouch`, each for a folder that is as the grantor left it.
+    /// Starts with `--vouch` or on the founder's word, each for a folder that is as the grantor left it.
     pub vouches: u8,
 }
 
@@ -80,7 +80,7 @@ pub enum Bug {
 }
 
 pub struct Recovery {
-    /// The group keeps within one voter of this size.
+    /// The group keeps within one voter of this size, unless it has several additions.
     pub founders: usize,
     pub bounds: Bounds,
     /// [`rule::next_step`], or a planted bug.
@@ -151,6 +151,10 @@ impl Recovery {
 
     fn fewest_voters(&self) -> usize {
         self.founders - usize::from(self.bounds.removals > 0)
+    }
+
+    fn most_voters(&self) -> usize {
+        self.founders + usize::from(self.bounds.additions.max(1))
     }
 
     /// Otherwise a full round of questions can only end as a short one does, and is left out.

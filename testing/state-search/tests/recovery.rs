@@ -1,6 +1,6 @@
 //! Searches of replica recovery. `--nocapture` shows their sizes.
 
-use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
+use countdown_grantor::recovery_rule::{self as rule, Obstacle, Report, Round, Step, Trust};
 use countdown_state_search::recovery::Action::{Change, Replicate};
 use countdown_state_search::recovery::Change::{AddLearner, Promote, Remove};
 use countdown_state_search::recovery::Survey::{self, AtOnce, OneByOne};
@@ -33,6 +33,8 @@ const UPGRADE: Bounds = Bounds { writes: 1, upgrades: 1, ..MOVE };
 const VOUCHED_MOVE: Bounds = Bounds { writes: 1, vouches: 1, ..MOVE };
 /// The second move leaves a machine that the folder was not founded on.
 const VOUCHED_SECOND_MOVE: Bounds = Bounds { moves: 2, elections: 0, ..VOUCHED_MOVE };
+/// A group of one that grows to three.
+const GROWTH: Bounds = Bounds { additions: 2, ..ONE_OLD_DISK };
 
 fn plain(founders: usize, bounds: Bounds) -> Recovery {
     Recovery::new(founders, bounds, OneByOne)
@@ -78,6 +80,62 @@ fn by_the_newest_log(earlier: Option<&Round>, round: &Round) -> Step {
     }
     let term = reports().map(|(_, report)| report.term).fold(last.term, u64::max);
     Step::Adopt { term, from, last }
+}
+
+/// The rule up to release 0.7. Naming a sole voter twice changes no majority, and hides that it is alone.
+fn adopting_a_sole_voters_log(earlier: Option<&Round>, round: &Round) -> Step {
+    let doubled = |round: &Round| {
+        let mut round = round.clone();
+        for report in round.values_mut().filter(|report| report.voters.len() == 1) {
+            report.voters.push(report.voters[0]);
+        }
+        round
+    };
+    rule::next_step(earlier.map(doubled).as_ref(), &doubled(round))
+}
+
+/// A sole voter waits only while nobody else answers.
+fn believing_a_learner(earlier: Option<&Round>, round: &Round) -> Step {
+    match round.len() {
+        1 => rule::next_step(earlier, round),
+        _ => adopting_a_sole_voters_log(earlier, round),
+    }
+}
+
+#[test]
+fn a_group_that_grows_from_one_loses_nothing_to_an_old_disk() {
+    holds_with(AtOnce, 1, GROWTH);
+    holds(1, Bounds { additions: 1, ..GROWTH });
+}
+
+#[test]
+fn a_sole_voter_that_is_vouched_for_loses_nothing_to_a_reboot_or_a_move() {
+    holds_with(AtOnce, 1, Bounds { writes: 0, old_disks: 0, reboots: 1, vouches: 1, ..GROWTH });
+    holds_with(AtOnce, 1, Bounds { additions: 1, ..VOUCHED_MOVE });
+}
+
+#[test]
+#[ignore = "a long search"]
+fn a_sole_voter_that_is_vouched_for_loses_nothing_while_it_grows_to_three() {
+    holds_with(AtOnce, 1, Bounds { old_disks: 0, reboots: 1, vouches: 1, ..GROWTH });
+    holds_with(AtOnce, 1, Bounds { additions: 2, ..VOUCHED_MOVE });
+}
+
+#[test]
+fn adopting_a_sole_voters_log_is_caught_even_if_its_learners_must_answer() {
+    for next_step in [adopting_a_sole_voters_log, believing_a_learner] {
+        let model = Recovery { next_step, ..Recovery::new(1, GROWTH, AtOnce) };
+        let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
+        println!("an entry is lost in {} steps: {steps:?}", steps.len());
+    }
+}
+
+#[test]
+fn a_founders_word_for_a_sole_voter_needs_its_last_witness_gone() {
+    let bounds = Bounds { additions: 2, ..VOUCHED_MOVE };
+    let model = Recovery { bug: Some(Bug::VouchesAnywhere), ..Recovery::new(1, bounds, AtOnce) };
+    let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
+    println!("an entry is lost in {} steps: {steps:?}", steps.len());
 }
 
 #[test]

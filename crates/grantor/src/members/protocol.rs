@@ -65,6 +65,9 @@ pub enum Opening {
     /// From a member whose calls the receiver may refuse: its address, and the proof that it was added.
     /// Nothing follows.
     Introduce(GroupId, String, Chain),
+    /// From the founder, which knows no other member and has seen this position: the receiver's folder
+    /// is as it left it. A `Result<bool, Refusal>` comes back, which says whether that word was needed.
+    Vouch(GroupId, Position),
 }
 
 /// The group that a grantor belongs to.

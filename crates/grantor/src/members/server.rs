@@ -102,6 +102,9 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
         }
         Opening::Inquire => connection.writer.send(&founding::group_info(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
+        Opening::Vouch(group, seen) => {
+            connection.writer.send(&founding::accept_word(node, group, seen).await).await
+        }
         Opening::Enlist(roster) => {
             connection.writer.send(&founding::accept_enlistment(node, &roster).await).await
         }
@@ -150,7 +153,7 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
                 && chain.proves(*group, from, |key| is_member(key) && !has_tombstone(node, key));
             is_proven.then_some(()).ok_or(Refusal::Denied("it needs no such member".into()))
         }
-        Opening::Inquire | Opening::Found | Opening::Enlist(_) => {
+        Opening::Inquire | Opening::Found | Opening::Enlist(_) | Opening::Vouch(..) => {
             let why = format!("it was not started with `--founder {from}`");
             (node.config.founder == Some(from)).then_some(()).ok_or(Refusal::Denied(why))
         }

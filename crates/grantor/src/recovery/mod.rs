@@ -33,14 +33,14 @@ const VOUCH_REFUSED: &str =
     "`--vouch` is not enough: the machine where it last worked may still hold its witness";
 
 /// Returns once `log` holds everything that this replica may ever have acknowledged, and belongs to a
-/// new start that the others have stored.
+/// new start that the others have stored. Or once the founder has vouched for a sole voter.
 pub(crate) async fn recover(
     node: &Node,
     members: &Members,
     log: &mut Log,
     condition: &Condition,
     asked_to_vouch: bool,
-) -> io::Result<()> {
+) -> io::Result<Trust> {
     // The record of contacts is on the same disk.
     node.contacts.note_gap();
     let cause = match condition {
@@ -97,13 +97,21 @@ pub(crate) async fn recover(
                 copy::up_to(last, from, members, log).await
             }
             Step::Wait(obstacle) => {
-                node.set_trouble(format!("{cause}; {}", advice(&obstacle, log)?));
+                if node.phase.borrow().has_founders_word
+                    && obstacle == Obstacle::SoleVoter(members.me())
+                {
+                    return Ok(Trust::Vouched);
+                }
+                node.set_trouble(format!("{cause}; {}", advice(&obstacle, members.me(), log)?));
                 sleep(RETRY_AFTER).await;
                 continue;
             }
         };
         let error = match copied.and_then(|()| still_newest(proposed, members.me(), log)) {
-            Ok(start) => return log.change_starts(|starts| starts.take(start)).await,
+            Ok(start) => {
+                log.change_starts(|starts| starts.take(start)).await?;
+                return Ok(Trust::Proven);
+            }
             Err(error) => error,
         };
         if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::Unsupported) {
@@ -158,7 +166,7 @@ pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
     })
 }
 
-fn advice(obstacle: &Obstacle, log: &Log) -> io::Result<String> {
+fn advice(obstacle: &Obstacle, me: DeviceId, log: &Log) -> io::Result<String> {
     let vouch = if log.last_witness_is_gone()? {
         "restart this grantor with `--vouch`"
     } else {
@@ -182,6 +190,19 @@ fn advice(obstacle: &Obstacle, log: &Log) -> io::Result<String> {
                 if has_data { &last_resort } else { "" }
             )
         }
+        Obstacle::SoleVoter(only) if *only != me => {
+            format!("it waits for {only}, the group's only voter, to get back to work")
+        }
+        Obstacle::SoleVoter(_) => format!(
+            "it was the group's only voter, so nobody can show that this folder is current. If \
+             grantors have been added since, name this one in `countdown grantor add` on its \
+             founder, once `countdown status` shows them there. If instead this folder is surely as \
+             the grantor left it, {vouch}{}. If that is untrue, a revocation may be undone",
+            match log.last_witness_is_gone()? {
+                true => ", or give that word with `countdown grantor add` on its founder",
+                false => "",
+            }
+        ),
         Obstacle::TooManyEmpty => format!(
             "a majority of the grantors have no data, so an acknowledged revocation may be lost; \
              use `countdown grantor restore`, or to accept that{}",

@@ -10,6 +10,8 @@
 //!    takes the highest term as voted in, and copies the newest log. Each stores the new start before
 //!    its second answer.
 //! 4. If one of those does not answer, it waits. Only a tombstone in an answer's log excuses one.
+//! 5. If the newest log has one voter, it waits too. That voter commits alone, so no answer can show
+//!    that the log is whole. Someone must vouch for it, or name the members that it has missed.
 //!
 //! Until it is trusted the replica runs no Raft at all, so it cannot vote, lead or acknowledge.
 
@@ -82,6 +84,8 @@ pub enum Obstacle {
     Silent(Vec<Endpoint>),
     /// A whole majority has lost its disks, and with them perhaps an acknowledged entry.
     TooManyEmpty,
+    /// The newest log has only this voter, which may have gone on without anyone that answers.
+    SoleVoter(DeviceId),
 }
 
 /// Step 1: how far to trust a disk at the start. An empty one is never trusted. `current` is
@@ -112,7 +116,7 @@ pub fn awaited<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<Endpoin
     named.into_values().cloned().collect()
 }
 
-/// Steps 2 to 4. `earlier` is the round just before, if that one led to [`Step::AskAgain`].
+/// Steps 2 to 5. `earlier` is the round just before, if that one led to [`Step::AskAgain`].
 pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
     let leaders = round.iter().filter(|(member, it)| it.leads && is_accepted(member, round));
     let leaders = leaders.filter(|(_, it)| may_have_majority(&it.voters, round));
@@ -134,10 +138,14 @@ pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
     let mostly_empty =
         |report: &Report| is_majority(&report.voters, round, |_, it| it.last.is_none());
     let vouched = round.values().any(|report| report.trust == Trust::Vouched);
-    let newest = reports().filter_map(|(&from, report)| Some((report.last?, from))).max();
-    let Some((last, from)) = newest.filter(|_| vouched || !round.values().any(mostly_empty)) else {
+    let logs = reports().filter_map(|(&from, it)| Some((it.last?, from, &it.voters)));
+    let newest = logs.max().filter(|_| vouched || !round.values().any(mostly_empty));
+    let Some((last, from, voters)) = newest else {
         return Step::Wait(Obstacle::TooManyEmpty);
     };
+    if let [only] = voters[..] {
+        return Step::Wait(Obstacle::SoleVoter(only));
+    }
     if earlier.is_none_or(|earlier| !silent_in(earlier).is_empty()) {
         return Step::AskAgain;
     }
@@ -276,6 +284,15 @@ mod tests {
             round.get_mut(&member(behind).device).unwrap().voters.push(member(3).device);
         }
         assert!(matches!(next_step(Some(&round), &round), Step::Adopt { .. }));
+    }
+
+    #[test]
+    fn no_learner_can_show_that_a_sole_voters_log_is_whole() {
+        let old = (Recovering, 1, Some((1, 4)));
+        let mut round = round(&[old, old, (Proven, 1, Some((1, 3)))]);
+        round.values_mut().for_each(|report| report.voters.truncate(1));
+        let sole = Obstacle::SoleVoter(member(0).device);
+        assert_eq!(next_step(Some(&round), &round), Step::Wait(sole));
     }
 
     #[test]

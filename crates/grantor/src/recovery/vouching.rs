@@ -17,14 +17,21 @@ pub enum LastWitness {
     OfRelease06(WitnessPlace),
     /// It was erased where it was kept, to prepare a move.
     Erased,
+    /// As release 0.7 recorded it.
+    OfRelease07(WitnessPlace),
     At(WitnessPlace),
 }
 
 impl LastWitness {
     /// Whether the witness lets its folder vote at once. Release 0.5 vouched for copies beside a living
     /// witness, and release 0.6 renewed such a witness. So a folder of either may have been left behind.
-    pub fn is_believed(self) -> bool {
-        matches!(self, Self::At(_))
+    /// So may a sole voter's of release 0.7, which let any copy of such a folder vote.
+    pub fn is_believed(self, is_sole_voter: bool) -> bool {
+        match self {
+            Self::At(_) => true,
+            Self::OfRelease07(_) => !is_sole_voter,
+            Self::Unrecorded | Self::OfRelease06(_) | Self::Erased => false,
+        }
     }
 
     /// Whether that witness can prove no other copy of the folder, once this one has started `here`.
@@ -33,7 +40,9 @@ impl LastWitness {
         match self {
             _ if witnessed => true,
             Self::Unrecorded => false,
-            Self::OfRelease06(last) => Self::At(last).is_gone(here, witnessed),
+            Self::OfRelease06(last) | Self::OfRelease07(last) => {
+                Self::At(last).is_gone(here, false)
+            }
             // Opening the folder has erased the witness in this runtime folder.
             Self::At(last) if last.boot == here.boot => last.folder == here.folder,
             Self::At(last) => last.machine.is_some() && last.machine == here.machine,

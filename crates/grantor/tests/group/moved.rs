@@ -32,7 +32,7 @@ pub async fn start_on(cluster: &mut Cluster, index: usize, drive: SimDrive) {
 }
 
 /// The device remembers nothing, so only the grantors stand between it and an old ledger.
-async fn assert_no_answer(cluster: &Cluster, group: &Group, cap: CapId) {
+pub async fn assert_no_answer(cluster: &Cluster, group: &Group, cap: CapId) {
     let forgetful = Group::new(cluster.admin.clone(), group.roster());
     let refusal = forgetful.query(Query::Capability(cap)).await.unwrap_err();
     assert_eq!(refusal.outcome(), Outcome::Unavailable);
@@ -251,7 +251,7 @@ async fn an_upgrade_that_lacks_a_member_goes_on_by_vouching() {
 const EARLIER_RELEASES: [fn(WitnessPlace) -> Vec<u8>; 2] =
     [|_| Vec::new(), |place| postcard::to_stdvec(&(1u8, place)).unwrap()];
 
-async fn record_witness_as(release: fn(WitnessPlace) -> Vec<u8>, drive: &SimDrive) {
+pub async fn record_witness_as(release: fn(WitnessPlace) -> Vec<u8>, drive: &SimDrive) {
     let (store, _) = Store::open(drive.mount()).await.unwrap();
     store.save(Register::LastWitness, release(store.witness_place())).await.unwrap();
     store.close().await.unwrap();

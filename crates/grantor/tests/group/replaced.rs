@@ -66,7 +66,7 @@ fn key(cluster: &Cluster, index: usize) -> DeviceId {
     cluster.members[index].endpoint.device
 }
 
-async fn add_another(cluster: &mut Cluster, group: &Group) -> usize {
+pub async fn add_another(cluster: &mut Cluster, group: &Group) -> usize {
     let new = cluster.another().await;
     add(group, cluster.members[new].endpoint.clone()).await.unwrap();
     new
@@ -394,7 +394,7 @@ async fn a_member_that_missed_two_replacements_makes_a_majority_with_the_last_ne
     }
 }
 
-/// It commits by itself, and Raft takes no committed entry back. It must stay a rival that `status`
+/// Once someone has vouched for it, it commits by itself, and Raft takes no committed entry back. It must stay a rival that `status`
 /// shows, and not bring another ledger into the group.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_home_of_the_only_voter_takes_no_introduction() {
@@ -412,7 +412,7 @@ async fn an_old_home_of_the_only_voter_takes_no_introduction() {
     *cluster.members[0].roster.lock() = backup.1;
     // The newcomers introduce themselves twice a second, so also while it stores its vote.
     cluster.members[0].drive.set_exact_latency(Duration::from_millis(600));
-    cluster.start(0).await;
+    cluster.start_with(0, true).await;
     eventually("a majority", || cluster.grantor(0).stats().in_majority.then_some(())).await;
     cluster.members[0].drive.set_exact_latency(Duration::ZERO);
     sleep(Duration::from_secs(3)).await;

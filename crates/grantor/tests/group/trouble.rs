@@ -117,7 +117,7 @@ async fn a_grantor_is_added_although_no_member_gets_to_store_the_new_roster() {
     HUNG_HOMES.lock().extend(cluster.endpoints().iter().map(|it| it.device));
     let newcomer = cluster.another().await;
     let added = timeout(HANG, add(&group, cluster.members[newcomer].endpoint.clone())).await;
-    assert_eq!(added, Ok(Ok(())));
+    assert_eq!(added, Ok(Ok(countdown_grantor::Added::WithProof)));
     grant(&group).await;
     HUNG_HOMES.lock().clear();
     let stored = || cluster.members[0].roster.lock().clone().filter(|it| it.members.len() == 4);

@@ -105,6 +105,11 @@ impl Group {
         self.0.shared.roster.lock().clone()
     }
 
+    /// The latest position that the device had seen when it made this link.
+    pub fn seen_at_start(&self) -> Position {
+        self.0.shared.seen_at_start
+    }
+
     /// The refusal for work that has waited too long for the grantors.
     pub fn why_late(&self) -> Refusal {
         if self.is_cut_off() { Refusal::NoMajority } else { Refusal::Overloaded }

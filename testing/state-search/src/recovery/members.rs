@@ -56,7 +56,7 @@ impl Recovery {
                 (Change::AddLearner(key), left.additions > 0 && unbarred),
                 (
                     Change::Promote(key),
-                    learners.contains(key) && caught_up && voters.len() <= self.founders,
+                    learners.contains(key) && caught_up && voters.len() < self.most_voters(),
                 ),
                 (Change::Remove(key), left.removals > 0 && member && key != leader && may_leave),
                 (
@@ -253,6 +253,8 @@ impl Recovery {
     /// With no home left behind they decide nothing, and would only multiply the states.
     pub(super) fn records_starts(&self, state: &State) -> bool {
         let has_starts = state.left.upgrades == 0 || self.earlier != Earlier::RecordedNoStarts;
-        self.bounds.moves > 0 && has_starts && self.bug != Some(Bug::RecordsNoStarts)
+        self.bounds.moves + self.bounds.vouches > 0
+            && has_starts
+            && self.bug != Some(Bug::RecordsNoStarts)
     }
 }

@@ -133,11 +133,11 @@ impl State {
         let replica = &mut self.replicas[me];
         replica.term += 1;
         replica.role = Role::Candidate(Set::default().with(me), Ballot::default());
-        replica.voters().contains(me).then_some(())
+        replica.voters().contains(me).then_some(())?;
+        self.count_votes(me)
     }
 
     pub(super) fn ask_for_vote(&mut self, candidate: usize, of: usize) -> Option<()> {
-        let size = self.replicas.len();
         self.replicas[candidate].voters().contains(of).then_some(())?;
         if !self.exchange_starts(candidate, of) {
             return Some(());
@@ -153,6 +153,13 @@ impl State {
             return Some(());
         }
         *votes = votes.with(of);
+        self.count_votes(candidate)
+    }
+
+    fn count_votes(&mut self, candidate: usize) -> Option<()> {
+        let size = self.replicas.len();
+        let asker = &mut self.replicas[candidate];
+        let Role::Candidate(votes, _) = asker.role else { return None };
         if 2 * votes.len() > asker.voters().len() {
             asker.role = Role::Leader(vec![0; size]);
             let is_later = self.acknowledged.last().is_some_and(|last| asker.term >= last.term);

@@ -33,6 +33,12 @@ impl Log {
         Ok(self.last_witness()?.is_gone(self.store.witness_place(), self.witnessed()))
     }
 
+    /// Whether the latest membership in the log has no voter but `me`.
+    pub fn has_only_the_voter(&self, me: DeviceId) -> io::Result<bool> {
+        let latest = self.member_history()?.memberships.pop();
+        Ok(latest.is_some_and(|membership| membership.voter_ids().eq([me])))
+    }
+
     /// What the folder records of the last witness that proved it.
     pub fn last_witness(&self) -> io::Result<LastWitness> {
         match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
