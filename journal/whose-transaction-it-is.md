@@ -1,5 +1,7 @@
 # Whose transaction it is
 
+Release 0.8 has no transactions: [a batch is a folder](a-batch-is-a-folder.md). This is what was tried before.
+
 ## The problem
 
 A Python transaction must know which writes it holds. Its own worker and a stranger make the same calls, so nothing tells them apart.

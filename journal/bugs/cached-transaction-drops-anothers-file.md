@@ -1,6 +1,6 @@
 # A failed transaction drops what another task wrote by URL
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,12 @@ fsspec gives the tasks of a thread one filesystem object, and so one transaction
 
 ## Fix
 
-Two were built, and [taken back](../whose-transaction-it-is.md). A context variable passed this test, but let workers escape. An object for each task passed it without a layer, but [another task could not end the transaction](another-tasks-end-delivers-nothing.md), and its own tasks escaped.
+`fs.transaction` now raises at its start, and [a batch is a folder](../a-batch-is-a-folder.md). fsspec's cache of objects plays no part in that.
 
-Run the transaction on an object made with `skip_instance_cache=True`.
+Two earlier fixes were [taken back](../whose-transaction-it-is.md). A context variable let workers escape. With an object for each task, [another task could not end the transaction](another-tasks-end-delivers-nothing.md).
+
+The cost is that programs which used a transaction must change.
 
 ## Test
 
-`test_a_failed_transaction_leaves_what_an_unrelated_task_writes_by_url` in `python/tests/test_transactions.py` is expected to fail.
+`test_a_failure_leaves_what_unrelated_threads_and_tasks_write` and `test_a_transaction_fails_at_once_and_names_its_replacement`, in `python/tests/test_deliveries.py`.

@@ -1,6 +1,6 @@
 # A failed transaction delivers the files of its slower tasks
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -20,10 +20,10 @@ A task inherits the transaction, but `_current` passes over one that has ended, 
 
 ## Fix
 
-Part of it is mended. A file that is open at the failure is never delivered, and its `close` raises.
+`fs.transaction` now raises at its start, and [a batch is a folder](../a-batch-is-a-folder.md). A plain file has the folder's name once the block has ended, so a late task fails, even if it makes its own folders.
 
-A file that is opened after the end is still delivered, as in fsspec. That call is the same as any later write through the object. Telling them apart needs [the patched threads that were removed](../whose-transaction-it-is.md). Put the pool's block inside the transaction's, so that the tasks end first.
+The cost is that programs which used a transaction must change.
 
 ## Test
 
-`scripts/known-bugs/writes/failed-transaction-delivers-late-tasks.py` is expected to fail.
+`test_a_late_worker_fails_even_if_it_makes_its_folders` and `test_a_transaction_fails_at_once_and_names_its_replacement`, in `python/tests/test_deliveries.py`.

@@ -1,4 +1,4 @@
-# A Python lender's loan stays live if its machine is lost
+# A Python lender's loan stays live if its home is lost
 
 Area: python. State: open.
 
@@ -16,9 +16,15 @@ Only processes beside the lender know that the loan belongs to a block, and none
 
 ## Fix
 
-None exists for a lost machine. The grantors cannot tell it from one that is cut off, and no capability may end by a clock.
-A record in the home would let its next command revoke the loan after a reboot. That was not built. It needs a home that outlasts the container and can be written, and a new option of `delegate`.
+It is mended where the home outlasts the lender. Every delegation already has a file in the home, which its sender keeps locked, and the home's next command revokes one whose lock is free. A loan now keeps that file. The hidden command `delegate-loan` sends the locked descriptor through a socket, and the block holds the socket's other end. So the block itself holds the lock, with no gap and no further process, and Python need not know where the home is.
+
+A long-lived `delegate` that held the lock was considered. A scheduler that signals every process of a job would then have ended the loan under a block that was still running.
+
+The cost is one more command to the grantors for each block, sent beside its revocation. A copy of the home, or a machine that shares it without locks, finds the lock free and revokes a loan that is in use. That errs toward ending access.
+
+Nothing can mend a home that never runs again. The grantors cannot tell it from one that is cut off, and no capability may end by a clock. The count still bounds the loan.
 
 ## Test
 
+`test_a_loan_ends_at_the_homes_next_command_if_all_its_lenders_processes_are_lost` in `python/tests/test_processes.py`.
 `scripts/known-bugs/grantors/lost-lender-keeps-its-loan.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A transaction that another thread has replaced delivers what it rolls back
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -20,11 +20,12 @@ In release 0.6 too: the frame is delivered, but the rollback raises `AttributeEr
 
 ## Fix
 
-A replaced transaction notes each file that is opened until it ends, and the warning of its rollback names them. If another thread or task replaced it, that rollback also raises `ValueError`. The frame is still delivered, as in 0.6: a replaced start may be abandoned, so it must hold nothing back.
+`fs.transaction` now raises at its start, and [a batch is a folder](../a-batch-is-a-folder.md). Each batch has its own folder, so none replaces another. That also ends the replaced transaction that was rolled back with no warning.
 
-A first version raised after a caller's own second start too. Release 0.6 does not, so that case only warns.
+Before that, the rollback only named the frame, which was still delivered.
+
+The cost is that programs which used a transaction must change.
 
 ## Test
 
-The stories `an_overtaken_rollback`, `a_rollback_during_anothers_start` and `a_rollback_after_a_second_start` in `python/tests/test_transactions.py`.
-`test_a_transaction_that_another_thread_has_replaced_still_holds_its_files` is expected to fail.
+`test_deliveries_that_overlap_end_each_by_itself` and `test_a_transaction_fails_at_once_and_names_its_replacement`, in `python/tests/test_deliveries.py`.

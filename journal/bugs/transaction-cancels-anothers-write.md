@@ -1,6 +1,6 @@
 # One thread's failed transaction cancelled another's write
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,12 @@ fsspec keeps a transaction in the filesystem object, which all threads share. It
 
 ## Fix
 
-A failure names each file that it drops, and keeps the bytes of those that another thread closed.
+`fs.transaction` now raises at its start, and [a batch is a folder](../a-batch-is-a-folder.md). A stranger does not write in that folder, so no failure touches its file.
 
-The first fix gave a transaction to its thread, which let its own workers escape. No fix can serve both, as a worker and a stranger make the same calls. See [the rule](../whose-transaction-it-is.md).
+Before that, a transaction was given to its thread, which let its own workers escape. A worker and a stranger [make the same calls](../whose-transaction-it-is.md).
+
+The cost is that programs which used a transaction must change.
 
 ## Test
 
-`test_a_failed_transaction_leaves_what_an_unrelated_thread_writes` in `python/tests/test_transactions.py` is expected to fail. The row `old_and_new_threads` checks the warning and the copies.
+`test_a_failure_leaves_what_unrelated_threads_and_tasks_write` and `test_a_transaction_fails_at_once_and_names_its_replacement`, in `python/tests/test_deliveries.py`.

@@ -1,6 +1,6 @@
 # A failed transaction delivers what its workers wrote by URL
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,12 +18,12 @@ A URL gives each thread a filesystem object of its own, and a transaction belong
 
 ## Fix
 
-Following the work into other threads [was built and removed](../whose-transaction-it-is.md). One object for all would let a failure drop the files of unrelated code.
+`fs.transaction` now raises at its start, and [a batch is a folder](../a-batch-is-a-folder.md). The path says what belongs, in any thread.
 
-The failure's warning now names each such file. Hand the workers the filesystem object.
+Following the work into other threads had been [built and removed](../whose-transaction-it-is.md).
 
-An asyncio task's files escaped too, while each task had an object of its own. That was undone, and the row `tasks` tests it.
+The cost is that programs which used a transaction must change.
 
 ## Test
 
-`test_a_transaction_holds_what_its_workers_write_by_url` in `python/tests/test_transactions.py` is expected to fail.
+`test_a_failure_delivers_none_of_them_and_names_where_they_are` and `test_a_transaction_fails_at_once_and_names_its_replacement`, in `python/tests/test_deliveries.py`.

@@ -1,6 +1,6 @@
 # A write with a keyword escaped its transaction
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,12 @@ The keyword is an option of the filesystem, so fsspec made another object.
 
 ## Fix
 
-An object with a write's keywords was made to share the transactions of the object without them. Then one's rollback [deleted the other's closed file](own-object-cancels-anothers-write.md), which release 0.6 delivers. That loss is worse, so it was undone. `fsspec.open` and a program that wants a second object ask for it by the same call.
+`fs.transaction` now raises at its start, and [a batch is a folder](../a-batch-is-a-folder.md). The options belong to the delivery, and the path says what belongs.
 
-The failure's warning names the file. Call `fs.open(path, "wb", replace=True)` instead. See [the rule](../whose-transaction-it-is.md).
+An earlier fix had objects with a write's keywords share their transactions. One's rollback then [deleted the other's closed file](own-object-cancels-anothers-write.md), so it was undone.
+
+The cost is that programs which used a transaction must change.
 
 ## Test
 
-`test_a_transaction_holds_a_write_by_url_with_a_keyword` in `python/tests/test_transactions.py` is expected to fail.
+`test_a_replacement_waits_for_the_end` and `test_a_transaction_fails_at_once_and_names_its_replacement`, in `python/tests/test_deliveries.py`.

@@ -10,7 +10,6 @@ import subprocess
 import sys
 import wave
 import weakref
-import zipfile
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -137,26 +136,6 @@ def test_a_file_outlasts_a_dropped_wrapper_and_shows_its_mode(
     with fs.open(f"{writer}/mix.wav", "wb") as file, wave.open(file) as sound:
         sound.setparams((1, 2, 48000, 0, "NONE", ""))
     assert (source / "mix.wav").read_bytes().startswith(b"RIFF")
-
-
-@pytest.mark.filterwarnings("ignore:.*ZipFile.__del__")
-@pytest.mark.parametrize("layer", LAYERS)
-def test_a_transaction_delivers_nothing_unless_all_is_whole(
-    writer: str, source: Path, layer: str
-) -> None:
-    fs = fsspec.url_to_fs(f"{layer}countdown://{writer}")[0]
-    with pytest.raises(ValueError, match="still open"), fs.transaction:
-        fs.pipe_file(f"{writer}/out/first", b"whole")
-        zipfile.ZipFile(fs.open(f"{writer}/out/short.zip", "wb"), "w").writestr("one", "of two")
-    with pytest.raises(KeyError), fs.transaction:
-        fs.pipe_file(f"{writer}/out/undone", b"whole")
-        raise KeyError
-    with fs.transaction:
-        fs.pipe_file(f"{writer}/out/piped", b"whole")
-        closed(lambda: fs.open(f"{writer}/out/text", "w"))
-        assert not (source / "out").exists()
-    found = {path.name: path.read_bytes() for path in (source / "out").iterdir()}
-    assert found == {"piped": b"whole", "text": b"rows"}
 
 
 @pytest.mark.parametrize("layer", LAYERS)

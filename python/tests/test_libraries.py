@@ -282,10 +282,21 @@ def test_find_lists_every_file_of_a_maze_of_links_and_of_many_links_to_one_folde
 
 def test_rsync_raises_a_refusal(share, tmp_path):
     cap = share({f"d/{number}": os.urandom(9) for number in range(10)}, reads=6)
-    # Before 2027, it ignores every error by default.
-    options = {"on_error": "raise"} if fsspec.__version__ < "2027" else {}
     with pytest.raises(ExhaustedError):
-        fsspec.generic.rsync(f"countdown://{cap}/d", str(tmp_path / "copy"), **options)
+        fsspec.generic.rsync(f"countdown://{cap}/d", str(tmp_path / "copy"))
+
+
+def test_rsync_raises_a_refusal_in_the_call_that_first_imports_countdown(share, tmp_path):
+    cap = share({f"d/{number}": os.urandom(9) for number in range(10)}, reads=6)
+    program = "import fsspec.generic, sys; fsspec.generic.rsync(*sys.argv[1:])"
+    words = [sys.executable, "-c", program, f"countdown://{cap}/d", tmp_path / "copy"]
+    assert b"ExhaustedError" in subprocess.run(words, capture_output=True).stderr
+
+
+def test_a_generic_copy_raises_a_refused_write(writer, tmp_path):
+    (tmp_path / "other").write_bytes(b"other")
+    with pytest.raises(ValueError, match="taken"):
+        fsspec.filesystem("generic").copy([f"{tmp_path}/other"], [f"countdown://{writer}/plate"])
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -17,7 +18,7 @@ from queue import Queue
 from threading import Thread
 
 import pytest
-from conftest import PATIENCE_SECONDS
+from conftest import PATIENCE_SECONDS, Cluster
 
 import countdown
 from countdown import CountdownFileSystem, DeniedError, ExhaustedError, UnavailableError, _gateway
@@ -195,6 +196,26 @@ def test_a_lender_that_is_killed_still_revokes(cluster, share):
         assert states(cluster, cap) == ["revoked"]
 
     cluster.eventually(is_revoked, AssertionError)
+
+
+def test_a_loan_ends_at_the_homes_next_command_if_all_its_lenders_processes_are_lost(
+    cluster: Cluster, share: Callable[..., str], tmp_path: Path
+) -> None:
+    cap = share({"f": b""}, reads=100)
+    # The process that waits beside the block revokes nothing, as if it were lost too.
+    binary = str(wrapped(cluster, tmp_path, 'case "$*" in *" revoke "*) exit 1;; esac'))
+    loan = f"countdown.delegate({cap!r}, 'agent-2', reads=1, binary={binary!r})"
+    program = f"import countdown, time\nwith {loan} as job: print(job, flush=True); time.sleep(600)"
+    with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as lender:
+        try:
+            job = lender.stdout.readline().decode().strip()
+            cluster.run("agent-1", "caps")
+            assert cluster.run("admin", "show", job)["state"] == "live"
+        finally:
+            lender.kill()
+    cluster.run("agent-1", "caps")
+    assert cluster.run("admin", "show", job)["state"] == "revoked"
+    assert not list((cluster.home("agent-1") / "requests").iterdir())
 
 
 def test_a_block_that_uses_up_its_descriptors_still_revokes(cluster, share):

@@ -55,14 +55,12 @@ def test_each_source_goes_where_the_local_filesystem_puts_it(
         assert files_in(source / str(number)) == wanted, (lpath, recursive, slash)
 
 
-def test_a_put_has_delivered_when_it_returns_even_beside_a_transaction(
+def test_a_put_keeps_modes_and_empty_folders(
     fs: CountdownFileSystem, writer: str, source: Path
 ) -> None:
     Path("subdir0/subfile1").chmod(0o755)
     Path("subdir0/empty").mkdir()
-    with pytest.raises(KeyError), fs.transaction:
-        fs.put("subdir0/", f"{writer}/out/", recursive=True)
-        raise KeyError
+    fs.put("subdir0/", f"{writer}/out/", recursive=True)
     assert (source / "out/subfile1").stat().st_mode & 0o100
     assert (source / "out/empty").is_dir()
 

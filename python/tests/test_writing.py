@@ -73,14 +73,15 @@ def test_an_unfinished_file_is_never_delivered(
         with pytest.raises(KeyError), fsspec.open(f"countdown://{cap}/failed", mode) as file:
             file.write(half)
             raise KeyError
-    with pytest.raises(KeyError), fs.transaction:
-        fs.pipe_file(f"{cap}/undone", b"whole")
-        raise KeyError
+    with fs.open(f"{cap}/undone", "wb", autocommit=False) as undone:
+        undone.write(b"whole")
+    undone.discard()
     with pytest.warns(UserWarning, match="never closed"):
         fs.open(f"{cap}/dropped", "wb").write(b"half")
         gc.collect()
-    with fs.transaction:
-        fs.pipe_file(f"{cap}/done", b"whole")
+    with fs.open(f"{cap}/done", "wb", autocommit=False) as done:
+        done.write(b"whole")
+    done.commit()
     assert published(cluster, fs, name) == {"plate": b"plate", "done": b"whole"}
 
 

@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod backup;
+mod batch;
 mod consent;
 mod demo;
 mod devices;
@@ -15,6 +16,7 @@ mod issue;
 mod leftovers;
 mod limit;
 mod link_targets;
+mod loan;
 mod locate;
 mod mirror;
 mod mount;
@@ -110,6 +112,9 @@ pub enum Command {
     Grant(issue::Grant),
     /// Pass on part of a capability that you hold
     Delegate(issue::Delegate),
+    /// Delegate for as long as a Python program's block lasts
+    #[command(hide = true)]
+    DelegateLoan(issue::Delegate),
     /// Print a counted, revocable URL for a share that you own, to open in a browser
     Link(portal::Link),
     /// Revoke a capability and all that derives from it, all that a device holds, or a share's grants
@@ -126,6 +131,9 @@ pub enum Command {
     Get(get::Get),
     /// Deliver files under a write capability (a unit a MiB, and one a name)
     Put(put::Put),
+    /// Hold the folder of a Python program's delivery
+    #[command(hide = true)]
+    Batch(batch::Batch),
     /// Serve a capability over HTTP on loopback, for any tool
     Gateway(gateway::Gateway),
     /// Show a capability as a read-only folder, for any tool
@@ -188,6 +196,7 @@ impl Command {
                 | Self::Id(_)
                 | Self::Grant(_)
                 | Self::Delegate(_)
+                | Self::DelegateLoan(_)
                 | Self::Link(_)
         );
         let tidy = OptionFuture::from(tidies.then(|| revoke::abandoned_requests(context)));
@@ -241,6 +250,7 @@ impl Command {
             Self::Mirror(command) => command.run(context).await,
             Self::Grant(command) => command.run(context).await,
             Self::Delegate(command) => command.run(context).await,
+            Self::DelegateLoan(command) => loan::run(command, context).await,
             Self::Revoke(command) => command.run(context).await,
             Self::TopUp(command) => command.run(context).await,
             Self::Renew(command) => command.run(context).await,
@@ -248,6 +258,7 @@ impl Command {
             Self::Cat(command) => command.run(context).await,
             Self::Get(command) => command.run(context).await,
             Self::Put(command) => command.run(context).await,
+            Self::Batch(command) => command.run(context).await,
             Self::Receive(command) => command.run(context).await,
             Self::Gateway(command) => command.run(context).await,
             Self::Mount(command) => command.run(context).await,

@@ -1,20 +1,22 @@
-//! The folder in which a job of `run` leaves its output.
+//! The folder in which a job of `run`, or a Python program, leaves its output.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
-use countdown_client::Client;
+use anyhow::{Context as _, Result, bail};
+use countdown_client::{Client, Delivered};
+use countdown_model::delivery::require_writable;
 use countdown_model::query::CapState;
 use countdown_model::{CapId, Refusal, SharePath};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 
-use super::put::{describe, send};
+use super::put::{Manner, send};
 use crate::context::Context;
 use crate::input::shown;
 use crate::output::Output;
+use crate::stragglers::open_files::Files;
 
 /// The mode of a folder that only its owner can enter.
 const PRIVATE: u32 = 0o700;
@@ -23,6 +25,8 @@ const PRIVATE: u32 = 0o700;
 pub struct Outbox {
     client: Client,
     cap: CapId,
+    /// What the folder stands for in the share.
+    to: SharePath,
     /// Holds `folder` and keeps it private, as a job may change that one's mode or replace it.
     shelter: PathBuf,
     folder: PathBuf,
@@ -31,11 +35,14 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// Fails unless `cap` can write, so that no job runs in vain.
-    pub async fn new(context: &Context, cap: &str) -> Result<Self> {
+    /// Fails unless `cap` can write in `to`, so that no job runs in vain.
+    pub async fn new(context: &Context, cap: &str, to: SharePath) -> Result<Self> {
         let client = context.client()?;
         let cap = client.resolve(cap).await?;
-        client.writable(cap).await?;
+        let scope = client.writable(cap).await?;
+        if !to.is_root() && (scope.covers(&to) || !scope.reveals(&to)) {
+            require_writable(&to, &scope)?;
+        }
         match client.show(cap).await?.state {
             // An id can come through a pipe just before its confirmation.
             CapState::Live | CapState::Unconfirmed => {}
@@ -52,6 +59,7 @@ impl Outbox {
         Ok(Self {
             client,
             cap,
+            to,
             shelter: shelter.keep(),
             folder,
             out: context.out,
@@ -63,22 +71,56 @@ impl Outbox {
         &self.folder
     }
 
-    pub async fn deliver(&mut self) -> Result<()> {
-        let (all, options) = ((self.folder(), &SharePath::root()), Default::default());
-        let delivered = send(&self.client, self.cap, all, options, self.out).await;
+    /// Where [`Self::seal`] moves the folder.
+    pub fn sealed_folder(&self) -> PathBuf {
+        self.shelter.join("kept")
+    }
+
+    /// Moves the folder, and gives its name to a plain file. So a late writer fails, even one that
+    /// makes its own folders.
+    pub fn seal(&mut self) -> Result<()> {
+        let (name, sealed) = (self.folder.clone(), self.sealed_folder());
+        fs::rename(&name, &sealed).with_context(|| format!("cannot move `{}`", shown(&name)))?;
+        self.folder = sealed;
+        match File::create_new(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                let why = format!("`{}` is still being written; wait for its writer", shown(&name));
+                Err(Refusal::BadInput(why).into())
+            }
+            made => made.map(drop).with_context(|| format!("cannot make `{}`", shown(&name))),
+        }
+    }
+
+    /// Delivers the folder, which had `files` when its job ended, and then deletes it.
+    pub async fn deliver(&mut self, files: &Files, manner: &Manner) -> Result<Delivered> {
+        if files.is_empty() {
+            bail!(Refusal::BadInput(
+                "the job left no file in its output folder, so nothing was delivered; have it \
+                 write there"
+                    .into()
+            ));
+        }
+        let all = (self.folder(), &self.to);
+        let delivered = send(&self.client, self.cap, all, manner.options(), self.out).await;
         let repeat = || {
-            format!(
-                "the output was not delivered by `countdown put {} {}`",
-                self.cap,
-                shown(&self.folder)
-            )
+            let to = if self.to.is_root() { String::new() } else { format!(" --path {}", self.to) };
+            format!("`countdown put {} {}{to}{}`", self.cap, shown(&self.folder), manner.words())
         };
-        self.out.note(describe(delivered.with_context(repeat)?));
+        let delivered =
+            delivered.with_context(|| format!("the output was not delivered by {}", repeat()))?;
+        if let Some(late) = Files::beneath(&self.folder).written_since(files) {
+            bail!(Refusal::BadInput(format!(
+                "the output was delivered, but `{}` was written after the job had ended; wait for \
+                 its writer, and run {}",
+                shown(late),
+                repeat()
+            )));
+        }
         self.is_delivered = true;
         if let Err(error) = remove(&self.folder) {
             self.out.note(format_args!("cannot delete `{}`: {error}", shown(&self.folder)));
         }
-        Ok(())
+        Ok(delivered)
     }
 }
 

@@ -21,23 +21,42 @@ pub struct Put {
     /// Where that goes in the share. A file keeps its name if P ends in a slash [default: the top]
     #[arg(long, value_name = "P")]
     path: Option<String>,
-    /// Return only when every full mirror has the files too
-    #[arg(long)]
-    wait: bool,
     /// Replace the file only if its bytes have this BLAKE3 hash. Needs a grant with --overwrite
     #[arg(long = "if", value_name = "HASH", conflicts_with = "replace")]
     if_hash: Option<Hash>,
+    #[command(flatten)]
+    manner: Manner,
+}
+
+/// The options that apply to a whole folder.
+#[derive(Default, clap::Args)]
+pub(super) struct Manner {
+    /// Return only when every full mirror has the files too
+    #[arg(long)]
+    wait: bool,
     /// Replace any file. Needs a grant with --overwrite
     #[arg(long)]
     replace: bool,
+}
+
+impl Manner {
+    pub fn options(&self) -> countdown_client::Put<'_> {
+        let replace = if self.replace { Replace::Any } else { Replace::Own };
+        countdown_client::Put { replace, waits_for_mirrors: self.wait, progress: None }
+    }
+
+    /// These options as they are typed, each after a space.
+    pub fn words(&self) -> String {
+        let all = [(self.wait, " --wait"), (self.replace, " --replace")];
+        all.iter().filter(|(is_given, _)| *is_given).map(|(_, word)| *word).collect()
+    }
 }
 
 impl Put {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (to, replace, client) = (self.target()?, self.replace()?, context.client()?);
         let cap = client.resolve(&self.cap).await?;
-        let options =
-            countdown_client::Put { replace, waits_for_mirrors: self.wait, progress: None };
+        let options = countdown_client::Put { replace, ..self.manner.options() };
         let delivered = send(&client, cap, (&self.local, &to), options, context.out).await?;
         context.out.result(&delivered, describe(delivered))
     }
@@ -58,7 +77,7 @@ impl Put {
                 Err(Refusal::BadInput("--if has one file's hash; put that file alone".into()))
             }
             Some(hash) => Ok(Replace::If(hash)),
-            None => Ok(if self.replace { Replace::Any } else { Replace::Own }),
+            None => Ok(self.manner.options().replace),
         }
     }
 }

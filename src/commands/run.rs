@@ -9,7 +9,7 @@ use std::process::ExitStatus;
 
 use anyhow::{Context as _, Result, anyhow};
 use countdown_client::BlockReader;
-use countdown_model::Refusal;
+use countdown_model::{Refusal, SharePath};
 use countdown_mount::{MountPoint, Readers, Refused};
 use rustix::fs::OFlags;
 use rustix::process::Signal;
@@ -20,11 +20,13 @@ use tokio::task::spawn_blocking;
 use super::gateway::Caches;
 use super::mount::{self, sought_outside};
 use super::outbox::Outbox;
+use super::put::{Manner, describe};
 use crate::context::Context;
 use crate::input::{self, shown};
 use crate::output::{die_of, exit_with};
 use crate::signals::Signals;
 use crate::stragglers::Stragglers;
+use crate::stragglers::open_files::Files;
 use crate::{daemon, expected};
 
 /// The variable that tells the command where the mount is.
@@ -68,7 +70,7 @@ impl Run {
 
         let mut output = None;
         if let Some(cap) = &self.output {
-            output = Some(Outbox::new(context, cap).await?);
+            output = Some(Outbox::new(context, cap, SharePath::root()).await?);
         }
 
         let mut signals = Signals::catch()?;
@@ -105,8 +107,12 @@ impl Run {
             return Ok(code_of(signal));
         }
         let Some(mut output) = output else { return Ok(0) };
+        let (files, manner) = (Files::beneath(output.folder()), Manner::default());
         tokio::select! {
-            delivered = output.deliver() => delivered.map(|()| 0),
+            delivered = output.deliver(&files, &manner) => {
+                context.out.note(describe(delivered?));
+                Ok(0)
+            }
             Some(signal) = signals.stop() => Ok(code_of(signal)),
         }
     }

@@ -118,3 +118,14 @@ fn a_folder_that_the_output_was_linked_to_keeps_its_files() {
     assert_eq!((ran.code, node.left()), (0, Vec::new()), "{ran:?}");
     assert_eq!((node.delivered("f"), project.join("f").exists()), (Some("frame".into()), true));
 }
+
+#[test]
+fn a_job_that_leaves_no_file_fails_and_an_empty_file_is_enough() {
+    let node = Node::new();
+    for script in ["true", "mkdir -p sh010/v1", "touch ../../elsewhere"] {
+        let ran = node.run("", script);
+        assert!(ran.code == 2 && ran.stderr.contains("no file"), "{ran:?}");
+    }
+    assert!(!node.cluster.path("reel/sh010").exists());
+    assert_eq!((node.run("", "touch done").code, node.delivered("done")), (0, Some("".into())));
+}

@@ -3,6 +3,7 @@
 //!
 //! The name is an empty file in the home, which its sender keeps locked until it has handed over
 //! the ids. So a file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
+//! The file of a [loan](Client::lending) stays, and its lender keeps it locked for as long as the loan is to last.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -32,12 +33,14 @@ struct Pending {
 tokio::task_local! {
     /// What the work of [`Client::provisionally`] has issued so far.
     static PROVISIONAL: Arc<Mutex<Vec<Pending>>>;
+    /// The locked files of what the work of [`Client::lending`] has issued so far.
+    static LENT: Arc<Mutex<Vec<File>>>;
 }
 
 /// A request's file, and the lock on it.
 struct Record {
     path: PathBuf,
-    _locked: File,
+    locked: File,
 }
 
 impl Client {
@@ -86,6 +89,14 @@ impl Client {
             request.settle().await?;
         }
         Ok(value)
+    }
+
+    /// Runs `work`, which grants or delegates, and gives a lock for each of its requests. Once no process
+    /// has that file open, the request is abandoned. A home that cannot be written gives no lock.
+    pub async fn lending<E>(work: impl Future<Output = Result<(), E>>) -> Result<Vec<File>, E> {
+        let locks = Arc::default();
+        LENT.scope(Arc::clone(&locks), work).await?;
+        Ok(std::mem::take(&mut *locks.lock()))
     }
 
     /// Sends a command that issues capabilities. Either the caller learns their ids, or the request
@@ -149,7 +160,7 @@ impl Record {
         files::private_folder(folder)?;
         let (staged, path) = (NamedTempFile::new_in(folder)?, folder.join(name.to_string()));
         staged.as_file().lock()?;
-        let record = Self { _locked: staged.persist_noclobber(&path)?, path };
+        let record = Self { locked: staged.persist_noclobber(&path)?, path };
         // The name is there by now, so the record must be kept whatever the disk says.
         _ = if is_new { durable::sync_path(folder) } else { sync(folder) };
         Ok(record)
@@ -163,7 +174,7 @@ impl Record {
         file.try_lock()?;
         // Its sender may have had the answer, and deleted the file, since it was opened.
         fs::metadata(&path)?;
-        Ok(Self { path, _locked: file })
+        Ok(Self { path, locked: file })
     }
 
     /// Durably, as a file that came back after a power cut would have its capabilities revoked.
@@ -184,6 +195,9 @@ impl Pending {
     async fn settle(mut self) -> Result<(), Refusal> {
         if let Some(request) = self.name.filter(|_| self.has_lent) {
             self.client.plain(Command::ConfirmRequest { request }).await?;
+            if let Ok(locks) = LENT.try_with(Arc::clone) {
+                locks.lock().extend(self.record.take().map(|it| it.locked));
+            }
         }
         delete(self.record.take()).await.map_err(|error| {
             Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))

@@ -3,6 +3,7 @@
 Everything goes through the ``countdown`` command and its local gateway, which verify every byte.
 """
 
+from countdown._delivery import delivery
 from countdown._errors import (
     CorruptError,
     DeniedError,
@@ -23,4 +24,5 @@ __all__ = [
     "ReplacedError",
     "UnavailableError",
     "delegate",
+    "delivery",
 ]

@@ -76,6 +76,12 @@ class Command:
             raise refusal(stderr)
         return json.loads(stdout)
 
+    def first_result(self) -> Any:
+        """Waits for a result that it prints before its last, or raises its refusal."""
+        assert self._process.stdout is not None
+        line = self._process.stdout.readline()
+        return json.loads(line) if line else self.result()
+
     def end(self) -> None:
         """Kills it if it still runs, and waits until it is gone."""
         with self._process:

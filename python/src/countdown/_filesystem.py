@@ -26,7 +26,7 @@ from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
-from countdown._transaction import Transaction
+from countdown._transaction import NoTransaction, refuse
 from countdown._written_file import PackedFile, WritingFile, pack_open_files_of
 
 Method = TypeVar("Method", bound=Callable[..., Any])
@@ -62,7 +62,6 @@ class CountdownFileSystem(AbstractFileSystem):
         super().__init__(**options)
         self._requests = Requests(Device.find(home, binary))
         self._write_defaults = _writing.keywords_in(options)
-        self._overtaken: set[str] = set()
 
     def close(self) -> None:
         """Stops this device's gateways and so drops their caches. They restart on demand."""
@@ -269,13 +268,10 @@ class CountdownFileSystem(AbstractFileSystem):
         if mode == "wb" and packing is not None:
             return PackedFile(self.open(path, "wb", **options), packing)
         if mode == "wb":
-            # fsspec drops a last slash before `_open` sees it.
-            path = self._file_target(path)
+            # fsspec would drop a last slash, and give a file without autocommit to a transaction.
+            return self._open(path, mode, **options)
         options["is_wrapped"] = packing is not None
-        file = super().open(path, mode, block_size, cache_options, compression, **options)
-        if isinstance(file, WritingFile) and "autocommit" not in options:
-            file.autocommit = not self.transaction.hold([file])
-        return file
+        return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def put(
         self,
@@ -326,15 +322,8 @@ class CountdownFileSystem(AbstractFileSystem):
         with self.open(path, "wb", **options) as file:
             file.write(value)
 
-    @property
-    def transaction(self) -> Transaction:
-        """Holds back the files that any thread opens through this object, until it ends."""
-        return Transaction(self, self._overtaken)
-
-    def start_transaction(self) -> Transaction:
-        transaction = self.transaction
-        transaction.start()
-        return transaction
+    transaction = NoTransaction()
+    start_transaction = end_transaction = refuse
 
     def makedirs(self, path: str, *_: Any, **__: Any) -> None:
         """Does nothing under a write capability, as each file brings its folders."""

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import socket
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 
@@ -55,7 +56,13 @@ def delegate(
     with ExitStack() as spare, ExitStack() as watchers:
         for _ in range(SPARE_DESCRIPTORS):
             spare.callback(os.close, os.open(os.devnull, os.O_RDONLY))
-        issuing = Command(device, "delegate", f"--to={to}", *options, "--", cap)
+        # The command leaves a lock in this socket. Once that is closed, however that comes about,
+        # the next command in the home revokes the loan.
+        held, given = socket.socketpair()
+        spare.enter_context(held)
+        with given:
+            words = "delegate-loan", f"--to={to}", *options, "--", cap
+            issuing = Command(device, *words, stdin=given.fileno())
         children: list[str] = []
         try:
             try:

@@ -1,6 +1,7 @@
 """Keeps fsspec's ``generic`` and its archives from taking a refusal for absence.
 
-They catch every error of the filesystem below. Other filesystems' paths and errors pass as before.
+They catch every error of the filesystem below, and ``dir::`` would ignore a transaction.
+Other filesystems' paths and errors pass as before.
 """
 
 from collections.abc import Callable
@@ -11,6 +12,8 @@ from typing import Any
 import fsspec.archive
 import fsspec.asyn
 import fsspec.generic
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.spec import AbstractFileSystem
 
 from countdown._errors import REFUSALS, raise_unless_absent
 
@@ -18,6 +21,7 @@ _asyn: Any = fsspec.asyn
 _generic: Any = fsspec.generic
 _Generic = _generic.GenericFileSystem
 _Archive: Any = fsspec.archive.AbstractArchiveFileSystem
+_Dir: Any = DirFileSystem
 _QUESTIONS = ("exists", "isdir", "isfile")
 
 
@@ -34,9 +38,13 @@ def adapt() -> None:
         for name in (*_QUESTIONS, "cat"):
             setattr(fs, name, _asyn.sync_wrapper(getattr(fs, f"_{name}"), obj=fs))
     _replace(_Archive, "cat", _cat_members)
+    if vars(fsspec)["__version__"] < "2027":
+        _replace(_generic, "copy_file_op", _copy_files)
+    _Dir.transaction = property(_transaction_of_dir)
+    _replace(_Dir, "start_transaction", _start_in_dir)
 
 
-def _replace(kind: type, name: str, new: Callable[..., Any]) -> None:
+def _replace(kind: object, name: str, new: Callable[..., Any]) -> None:
     """``new`` gets the old method as its first argument."""
     old = getattr(kind, name)
 
@@ -52,6 +60,30 @@ def _replace(kind: type, name: str, new: Callable[..., Any]) -> None:
 
 def _is_ours(path: Any) -> bool:
     return str(path).startswith("countdown://")
+
+
+def _is_over_ours(fs: Any) -> bool:
+    while fs is not None and getattr(fs, "protocol", None) != "countdown":
+        fs = getattr(fs, "fs", None)
+    return fs is not None
+
+
+def _transaction_of_dir(fs: Any) -> Any:
+    of_any: Any = AbstractFileSystem.transaction
+    return fs.fs.transaction if _is_over_ours(fs) else of_any.fget(fs)
+
+
+def _start_in_dir(old: Any, fs: Any) -> Any:
+    return fs.fs.start_transaction() if _is_over_ours(fs) else old(fs)
+
+
+async def _copy_files(
+    old: Any, source: Any, paths: Any, target: Any, *more: Any, on_error: str = "ignore"
+) -> Any:
+    """Before fsspec 2027.1, ``rsync`` and ``copy`` ignore every error by default."""
+    if on_error == "ignore" and (_is_over_ours(source) or _is_over_ours(target)):
+        on_error = "raise"
+    return await old(source, paths, target, *more, on_error=on_error)
 
 
 def _below(fs: Any, path: str) -> Any:

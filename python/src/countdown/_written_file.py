@@ -3,7 +3,6 @@
 import io
 import os
 import tempfile
-import threading
 import warnings
 from collections.abc import Callable
 from contextlib import suppress
@@ -13,7 +12,6 @@ from fsspec.compression import compr
 from fsspec.core import OpenFile
 from fsspec.implementations.cached import CachingFileSystem
 
-from countdown._caller import caller
 from countdown._closing import CallStack, Cause, is_silent_exit
 
 
@@ -63,72 +61,31 @@ class WritingFile(_ClosedWithCare, io.BufferedRandom):
         super().__init__(io.FileIO(descriptor, "r+"))
         self.path, self._deliver, self.autocommit = path, deliver, autocommit
         self._at_open, self._pid, self._is_whole = CallStack.now(), os.getpid(), False
-        self._closer: str | None = None
-        self._is_cancelled = self._is_kept = False
-        # Another thread may end its transaction while it is being closed.
-        self._closing = threading.RLock()
 
     def finish(self) -> None:
-        with self._closing:
-            io.BufferedRandom.close(self)
-            self._is_whole, self._closer = True, caller()
-            if self._is_cancelled:
-                raise ValueError(f"its transaction has ended, and did not deliver {self._keep()}")
+        io.BufferedRandom.close(self)
+        self._is_whole = True
         if self.autocommit:
             self.commit()
 
     def commit(self) -> None:
         """Delivers the file, unless it was discarded. A failure discards it."""
         try:
-            self.deliver()
+            if not self.closed:
+                raise ValueError(f"{self.path!r} is still open; close it before you commit it")
+            if self._is_whole:
+                self._deliver(self._local)
         finally:
             self.discard()
-
-    def deliver(self) -> None:
-        """Like :meth:`commit`, but a failure leaves the file for :meth:`cancel`."""
-        self.require_closed()
-        if self._is_whole:
-            self._deliver(self._local)
-        self.discard()
-
-    def cancel(self, starter: str | None) -> str | None:
-        """Sees that it is never delivered, and describes it unless it is gone already.
-
-        Only what the transaction's ``starter`` has closed is deleted. A later close raises.
-        """
-        with self._closing:
-            self._is_cancelled = True
-            if not self.closed:
-                return f"{self.path!r} (still open)"
-            if not self._is_whole:
-                return None
-            if self._closer != starter:
-                return self._keep()
-            self.discard()
-            return repr(self.path)
 
     def discard(self) -> None:
         """Closes the file and delivers nothing."""
         self.raw.close()
         self._is_whole = False
         # After a fork, the parent still writes it.
-        if self._pid == os.getpid() and not self._is_kept:
+        if self._pid == os.getpid():
             with suppress(FileNotFoundError):
                 os.unlink(self._local)
-
-    def require_closed(self) -> None:
-        with self._closing:
-            if not self.closed:
-                raise ValueError(
-                    f"{self.path!r} is still open; close it before the transaction ends"
-                )
-
-    def whereabouts(self) -> str:
-        return f"{self.path!r} (kept in {self._local})"
-
-    def _keep(self) -> str:
-        self._is_kept, self._is_whole = True, False
-        return self.whereabouts()
 
     def __del__(self) -> None:
         if getattr(self, "_pid", None) == os.getpid() and not self.closed:

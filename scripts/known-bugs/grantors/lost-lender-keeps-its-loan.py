@@ -1,6 +1,7 @@
-"""A Python lender's container is killed inside `countdown.delegate`. Its loan stays live.
+"""A Python lender's container is killed inside `countdown.delegate`, and its home is never used
+again. Its loan stays live.
 
-`--control` kills only the lender.
+`--control` runs one more command in that home.
 """
 
 import sys
@@ -19,13 +20,19 @@ with countdown.delegate(cap, "agent-2", reads=9, home=home, binary=binary) as lo
 def test(s: Studio) -> Verdict:
     s.share("peer-1")
     cap = s.ok("peer-1", "grant", "show", "--to", "agent-1", "--reads", 100)
-    container = [] if CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
+    container = ["unshare", "--pid", "--fork", "--kill-child"]
     words = sys.executable, "-c", LENDER, cap, s.homes / "agent-1", s.binary
     lender = s.spawn([*container, *words], "lender")
     need(until(20, lambda: s.log("lender").startswith("lent")), f"no loan: {s.log('lender')}")
     loan = s.log("lender").split()[1]
     lender.kill()
-    has_ended = until(5, lambda: s.show(loan)["state"] == "revoked")
+
+    def is_revoked() -> bool:
+        if CONTROL:
+            s.ok("agent-1", "caps")
+        return s.show(loan)["state"] == "revoked"
+
+    has_ended = until(5, is_revoked)
     return has_ended, f"the loan is {s.show(loan)['state']}"
 
 

@@ -1,5 +1,7 @@
 //! The processes that a job's command leaves behind, which may still write its output.
 
+pub mod open_files;
+
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -10,13 +12,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use countdown_host::writers::Lookout;
 use countdown_model::escape;
 use rustix::process::{
     Pid, WaitId, WaitIdOptions, WaitOptions, getpid, set_child_subreaper, waitid, waitpid,
 };
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use self::open_files::{Files, still_open};
 use crate::input::shown;
 
 /// Once the output has not changed for this long, the processes that remain are taken to stay.
@@ -93,15 +95,12 @@ impl Stragglers {
     /// Waits until nothing can write to `output`, and fails if that has stood still meanwhile.
     /// One of the `helpers`, with its children, counts only if it has a file open for writing.
     pub async fn finish_with(&mut self, output: &Path, helpers: &[PathBuf]) -> Result<()> {
-        let (mut seen, mut still_since) = (Vec::new(), Instant::now());
+        let (mut seen, mut still_since) = (Files::default(), Instant::now());
         let mut history = History::default();
         loop {
-            let (orphans, files) = (self.reap(None)?, dated_files(output));
+            let (orphans, files) = (self.reap(None)?, Files::beneath(output));
             history.require_no_failed_writer(&orphans, files != seen)?;
-            let lookout = Lookout::default();
-            let all_open = Vec::from_iter(files.iter().map(|(path, _)| path).filter(|path| {
-                File::open(path).is_ok_and(|file| lookout.has_writer(&file) == Some(true))
-            }));
+            let all_open = files.open();
             let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
             let (helping, writers): (Vec<&Child>, Vec<_>) =
                 running.into_iter().partition(|it| helpers.iter().any(|helper| it.runs(helper)));
@@ -122,10 +121,7 @@ impl Stragglers {
                     );
                 }
                 if let Some(path) = &open {
-                    bail!(
-                        "`{}` is still open for writing; have the command wait for its writer",
-                        shown(path)
-                    );
+                    bail!(still_open(path));
                 }
             }
             let pause = if ended.is_empty() { LOOK_INTERVAL } else { Duration::ZERO };
@@ -316,23 +312,6 @@ fn ids_of(process: &str) -> Vec<u32> {
     let status = String::from_utf8_lossy(&status);
     let ids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
     ids.unwrap_or_default().split_whitespace().flat_map(str::parse).collect()
-}
-
-/// Every regular file beneath `top`, with its size and the time of its last change.
-fn dated_files(top: &Path) -> Vec<(PathBuf, (u64, i64, i64))> {
-    let (mut folders, mut files) = (vec![top.to_owned()], Vec::new());
-    while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-            match entry.metadata() {
-                Ok(it) if it.is_dir() => folders.push(entry.path()),
-                Ok(it) if it.is_file() => {
-                    files.push((entry.path(), (it.len(), it.ctime(), it.ctime_nsec())));
-                }
-                _ => {}
-            }
-        }
-    }
-    files
 }
 
 #[cfg(test)]
