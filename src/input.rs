@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use countdown_model::{Frames, Name, Refusal, Scope, SharePath, escape, limits};
+use countdown_model::{FrameKind, Frames, Name, Refusal, Scope, SharePath, escape, limits};
 use futures::{StreamExt, TryStreamExt, stream};
 
 /// Far more than the longest list that any command accepts.
@@ -45,11 +45,13 @@ pub struct Selection {
     pub scope: Option<Scope>,
     /// The lines of the list that had spaces around them.
     padded: Vec<String>,
+    /// The paths that were typed with a slash at the end.
+    slashed: BTreeSet<SharePath>,
 }
 
 impl From<Scope> for Selection {
     fn from(scope: Scope) -> Self {
-        Self { scope: Some(scope), padded: Vec::new() }
+        Self::of(scope)
     }
 }
 
@@ -73,6 +75,7 @@ impl Paths {
         let lines = || list.iter().flat_map(List::lines);
         let items = self.paths.iter().map(String::as_str).chain(lines().map(|it| it.1.trim()));
         items.clone().try_for_each(require_a_name)?;
+        let slashed = items.clone().filter(|it| it.ends_with('/')).flat_map(str::parse).collect();
         let mut taken: usize = 0;
         let scope = Scope::parse(items.inspect(|_| taken += 1));
         // The last item that was taken may be the one at fault.
@@ -85,7 +88,7 @@ impl Paths {
         let scope = (taken > 0).then_some(scope).transpose()?;
         let padded = lines().map(|(_, line)| line).filter(|line| *line != line.trim());
         let padded = padded.collect::<BTreeSet<_>>().into_iter().map(String::from).collect();
-        Ok(Selection { scope, padded })
+        Ok(Selection { scope, padded, slashed })
     }
 }
 
@@ -98,7 +101,17 @@ pub fn each_path(file: &Path) -> Result<Vec<Scope>, Refusal> {
 
 impl Selection {
     pub fn of(scope: Scope) -> Self {
-        Self { scope: Some(scope), padded: Vec::new() }
+        Self { scope: Some(scope), ..Self::default() }
+    }
+
+    /// Like [`with_whole_sequences`]. A pattern that was typed with a slash stands for folders.
+    pub async fn with_whole_sequences(
+        &self,
+        held: &Scope,
+        exists: impl AsyncFn(&SharePath) -> Result<bool, Refusal>,
+    ) -> Result<Option<Scope>, Refusal> {
+        let Some(scope) = &self.scope else { return Ok(None) };
+        expanded(scope, &self.slashed, held, exists).await.map(Some)
     }
 
     /// What lines of the list would name with some of their spaces, where that is something else.
@@ -145,12 +158,23 @@ pub async fn with_whole_sequences(
     held: &Scope,
     exists: impl AsyncFn(&SharePath) -> Result<bool, Refusal>,
 ) -> Result<Scope, Refusal> {
+    expanded(scope, &BTreeSet::new(), held, exists).await
+}
+
+async fn expanded(
+    scope: &Scope,
+    slashed: &BTreeSet<SharePath>,
+    held: &Scope,
+    exists: impl AsyncFn(&SharePath) -> Result<bool, Refusal>,
+) -> Result<Scope, Refusal> {
     let (mut paths, mut frames) = (Vec::new(), scope.frames().to_vec());
     for path in scope.paths() {
         let whole = Frames::whole_sequence(path).unwrap_or_default();
         let ranges: Vec<_> = whole.iter().flat_map(|range| held.clip(range)).collect();
         if ranges.is_empty() || exists(path).await? {
             paths.push(path.clone());
+        } else if slashed.contains(path) {
+            frames.extend(ranges.iter().map(|it| it.stated_as(FrameKind::Folders)));
         } else {
             frames.extend(ranges);
         }

@@ -1,9 +1,9 @@
 //! Folds the numbered names in a folder into frame sequences.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
-use countdown_model::{Frames, SharePath, escape};
+use countdown_model::{FrameKind, Frames, SharePath, escape};
 
 /// Fewest numbered names that are worth folding.
 const MIN_FRAMES: usize = 3;
@@ -112,18 +112,10 @@ pub fn as_frame(path: &SharePath) -> Option<Frames> {
         prefix: prefix.into(),
         suffix: suffix.into(),
         width: digits.len().try_into().ok()?,
+        kind: FrameKind::Unstated,
         first: number,
         last: number,
     })
-}
-
-/// The parts of `range` that lie between `numbers`, which are all in it.
-pub fn without(range: &Frames, numbers: BTreeSet<u32>) -> Vec<Frames> {
-    let firsts = [Some(range.first)].into_iter().chain(numbers.iter().map(|it| it.checked_add(1)));
-    let lasts = numbers.iter().map(|it| it.checked_sub(1)).chain([Some(range.last)]);
-    let parts = firsts.zip(lasts).filter_map(|(first, last)| first.zip(last));
-    let parts = parts.filter(|(first, last)| first <= last);
-    parts.map(|(first, last)| Frames { first, last, ..range.clone() }).collect()
 }
 
 /// Splits a name around the digits that end its stem, or else around those that end the name.

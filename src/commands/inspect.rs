@@ -6,8 +6,9 @@ use anyhow::Result;
 use countdown_model::command::Holding;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{CapState, CapView, Units};
+use countdown_model::refill::Terms;
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, Hash, Name, Scope};
+use countdown_model::{CapId, FrameKind, Hash, Name, Scope};
 use serde::Serialize;
 
 use super::revoke::holders;
@@ -69,7 +70,7 @@ impl Caps {
         let row = |cap: &CapView| {
             let granted = cap.units.granted;
             let (id, share) = (cap.id.to_string(), cap.share.to_string());
-            let (left, paths) = (number(cap.reads_left), brief(&cap.terms.scope));
+            let (left, paths) = (number(cap.reads_left), brief(&scope_of(&cap.terms)));
             vec![id, share, state(cap), left, number(granted), paths]
         };
         let heading = ["ID", "SHARE", "STATE", "LEFT", "GRANTED", "PATHS"];
@@ -107,7 +108,7 @@ impl Show {
             ("worst leak", number(cap.worst_leak)),
         ];
         rows.extend((!cap.held_by.is_empty()).then(|| ("held by", holders(&cap.held_by))));
-        rows.extend(cap.terms.scope.items().map(|item| ("path", item)));
+        rows.extend(scope_of(&cap.terms).items().map(|item| ("path", item)));
         let rows = rows.into_iter().map(|(label, value)| vec![label.into(), value]);
         context.out.lines(&Described::from(&cap), table(&[], rows))
     }
@@ -125,7 +126,7 @@ impl Tree {
                 format!("{}/{}", number(cap.subtree_served), own_count(cap, cap.units.granted)),
                 number(cap.subtree_outstanding),
                 number(cap.worst_leak),
-                brief(&cap.terms.scope),
+                brief(&scope_of(&cap.terms)),
             ]
         };
         let heading = ["ID", "HOLDER", "STATE", "USED", "OUTSTANDING", "WORST LEAK", "PATHS"];
@@ -146,7 +147,7 @@ impl<'a> From<&'a CapView> for Described<'a> {
             version: Some(cap.terms.root).filter(|root| Rights::of(*root).is_none()),
             writes: Rights::of(cap.terms.root),
             follows: cap.follows,
-            paths: cap.terms.scope.items().collect(),
+            paths: scope_of(&cap.terms).items().collect(),
             pooled: cap.pooled,
             drawn: cap.drawn,
             leaves: cap.leaves,
@@ -157,6 +158,12 @@ impl<'a> From<&'a CapView> for Described<'a> {
             held_by: &cap.held_by,
         }
     }
+}
+
+/// As `delegate` takes it. A sequence that was granted for reading before format 9 covers folders.
+fn scope_of(terms: &Terms) -> Scope {
+    let kind = if Rights::of(terms.root).is_some() { FrameKind::Files } else { FrameKind::Folders };
+    terms.scope.stated_as(kind).unwrap_or_else(|_| terms.scope.clone())
 }
 
 /// A member's leaf has no count but its team's.

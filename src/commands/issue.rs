@@ -12,7 +12,7 @@ use countdown_model::following::NEWEST;
 use countdown_model::portal::Portal;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{Rights, require_kind};
-use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
+use countdown_model::{CapId, Effort, FrameKind, Frames, Hash, Name, Refusal, Scope, limits};
 use futures::future::try_join_all;
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
@@ -22,7 +22,7 @@ use super::passes::count_for;
 use super::scope::{self, Contents};
 use super::version::VersionName;
 use crate::context::Context;
-use crate::input::{Paths, Recipients, Selection, count, small_count, with_whole_sequences};
+use crate::input::{Paths, Recipients, Selection, count, small_count};
 use crate::outlet::{self, Unwritten};
 use crate::output::{Output, counted, number, table};
 
@@ -275,17 +275,16 @@ impl Grant {
         self.wanted.conclude(client, (issue, None), measure, grant, context.out).await
     }
 
-    /// Only the ledger says that no peer holds a version. Other failures may hide a grant that was made.
+    /// Other failures may hide a grant that was made.
     fn on_refused(&self, refusal: &Refusal) {
-        let is_unheld =
-            matches!(refusal, Refusal::Unavailable(why) if why.starts_with("no peer holds"));
-        self.may_be_made.fetch_or(!is_unheld, Relaxed);
+        self.may_be_made.fetch_or(!matches!(refusal, Refusal::Unheld(_)), Relaxed);
     }
 
     /// Whether another try may do better, and cannot grant twice.
     fn may_repeat(&self, granted: &Result<()>) -> bool {
         let refusal = granted.as_ref().err().and_then(|it| it.downcast_ref());
-        matches!(refusal, Some(Refusal::Unavailable(_))) && !self.may_be_made.load(Relaxed)
+        matches!(refusal, Some(Refusal::Unavailable(_) | Refusal::Unheld(_)))
+            && !self.may_be_made.load(Relaxed)
     }
 }
 
@@ -300,19 +299,17 @@ impl Delegate {
             }
             None => contents.resolve(&asked).await?,
         };
+        if let Some(scope) = issue.scope.clone().filter(|_| self.wanted.writes.is_none()) {
+            issue.scope = Some(self.with_kinds(&client, parent, scope, context.out).await?);
+        }
         let mut measure = None;
         if self.wanted.needs_sizes() {
             let held = terms_of_kind(&client, parent, false).await?.scope;
-            let mut scope = issue.scope.clone().unwrap_or_else(|| held.clone());
-            if let Some(item) = held.first_outside(&scope) {
-                Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
-            }
+            let scope = match &issue.scope {
+                Some(asked) => held.delegated(asked, &Effort::unlimited())?,
+                None => held,
+            };
             let _listing = context.out.waiting("listing");
-            // With `--reads`, only a dry run lists anything.
-            if issue.scope.is_some() && self.wanted.reads.is_none() {
-                scope = contents.without_stray_folders(scope, context.out).await?;
-                issue.scope = Some(scope.clone());
-            }
             measure = Some(match contents.measure(&scope).await {
                 // Nobody has mistyped it: a path of the parent has left the share.
                 Err(Refusal::NoSuchPath(_)) if issue.scope.is_none() => {
@@ -329,6 +326,40 @@ impl Delegate {
         let payer = (!self.pooled).then_some(parent);
         self.wanted.conclude(&client, (issue, payer), measure, delegate, context.out).await
     }
+
+    /// A listing costs the parent a unit, and needs a peer. So `--reads` takes a name with an extension
+    /// for a file's, and looks only at others.
+    async fn with_kinds(
+        &self,
+        client: &Client,
+        parent: CapId,
+        scope: Scope,
+        out: Output,
+    ) -> Result<Scope, Refusal> {
+        let in_doubt = |it: &Frames| {
+            it.kind == FrameKind::Unstated
+                && (self.wanted.reads.is_none() || !it.suffix.contains('.'))
+        };
+        if !scope.frames().iter().any(in_doubt) {
+            return Ok(scope);
+        }
+        let held = terms_of_kind(client, parent, false).await?.scope;
+        held.delegated(&scope, &Effort::unlimited())?;
+        let may_be_folders = |it: &Frames| {
+            let alone = Scope::new(Vec::new(), vec![it.clone()]);
+            in_doubt(it) && alone.is_ok_and(|it| held.first_outside(&it).is_none())
+        };
+        let _listing = out.waiting("listing");
+        let stated = Contents::Listed(client.capability(parent))
+            .with_kinds(scope, may_be_folders, out)
+            .await;
+        if stated.is_err() && self.wanted.reads.is_some() {
+            out.note(
+                "a sequence with no extension is looked up, unless a slash says that it is folders",
+            );
+        }
+        stated
+    }
 }
 
 /// The terms of `cap`, if its count is of the kind that the command names. No capability changes its kind.
@@ -339,8 +370,7 @@ async fn terms_of_kind(client: &Client, cap: CapId, names_writes: bool) -> Resul
 
 /// They need not exist, so a pattern with no frame list stands for all of its sequence that is `held`.
 async fn paths_to_write(asked: Selection, held: &Scope) -> Result<Option<Scope>, Refusal> {
-    let Some(scope) = asked.scope else { return Ok(None) };
-    with_whole_sequences(&scope, held, async |_| Ok(false)).await.map(Some)
+    asked.with_whole_sequences(held, async |_| Ok(false)).await
 }
 
 /// A repeat of these commands would give as much again, so a failure that is not final says so.
@@ -517,8 +547,8 @@ mod tests {
 
     #[test]
     fn a_grant_is_repeated_only_if_the_ledger_has_refused_it() {
-        let unheld = Refusal::Unavailable("no peer holds that version".into());
-        let turned_away = Refusal::Unavailable("the grantor is full".into());
+        let unheld = Refusal::Unheld("none has it".into());
+        let turned_away = Refusal::Unavailable("no peer holds still".into());
         for refusal in [unheld.clone(), turned_away, Refusal::NoMajority, Refusal::Overloaded] {
             let words = ["grant", "reel", "--to", "job", "--passes", "1"];
             let matches = Grant::augment_args(clap::Command::new("grant")).get_matches_from(words);

@@ -3,18 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use countdown_client::{Capability, Client, Inventory};
+use countdown_client::{Capability, Client, Inventory, Listed};
 use countdown_content::{Catalog, Kind, Link, Measure};
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::Check;
-use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, escape};
-use futures::stream::{FuturesUnordered, StreamExt};
+use countdown_model::{FrameKind, Frames, Hash, Name, Refusal, Scope, SharePath, escape};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 
 use super::passes::pass_of_link;
 use crate::context::Context;
-use crate::input::{Selection, with_whole_sequences};
+use crate::input::Selection;
 use crate::output::{Output, counted, number};
-use crate::sequences::without;
+
+const LISTINGS_AT_ONCE: usize = 8;
+
+/// Some entries of each of some folders.
+type Named = BTreeMap<SharePath, Vec<(SharePath, Kind)>>;
 
 /// Where to look names up.
 pub enum Contents {
@@ -90,7 +94,7 @@ pub async fn held_in_parts(
             FuturesUnordered::from_iter(asked).any(async |it| matches!(it, Ok(Some(_)))).await
         }
     };
-    is_all.then_some((root, all))
+    Some((root, all.stated_as(FrameKind::Folders).ok()?)).filter(|_| is_all)
 }
 
 /// For an owner: runs `work` on the version `root`, or else on the newest.
@@ -128,7 +132,7 @@ pub async fn with_contents<T>(
     let look = async {
         let mut issued = grant(None).await;
         for part in parts {
-            if matches!(issued, Err(Refusal::Unavailable(_))) {
+            if matches!(issued, Err(Refusal::Unheld(_))) {
                 issued = grant(Some(part.clone())).await;
             }
         }
@@ -155,16 +159,16 @@ impl Contents {
         asked.require_unambiguous(matches).await?;
         let has_pattern =
             |scope: &&Scope| scope.paths().iter().any(|it| Frames::whole_sequence(it).is_some());
-        let Some(scope) = asked.scope.as_ref().filter(has_pattern) else {
+        if asked.scope.as_ref().filter(has_pattern).is_none() {
             return Ok(asked.scope.clone());
-        };
+        }
         let held = match self {
             Self::Local(_) => Scope::everything(),
             Self::Listed(capability) => capability.terms().await?.scope,
         };
         let exists =
             async |path: &SharePath| matches(&Scope::new(vec![path.clone()], Vec::new())?).await;
-        with_whole_sequences(scope, &held, exists).await.map(Some)
+        asked.with_whole_sequences(&held, exists).await
     }
 
     /// Whether `item` matches anything.
@@ -230,14 +234,15 @@ impl Contents {
         out: Output,
     ) -> Result<Option<Scope>, Refusal> {
         let Some(scope) = self.check(asked, out).await? else { return Ok(None) };
-        let scope = self.without_stray_folders(scope, out).await?;
+        let scope = self.with_kinds(scope, |_| true, out).await?;
         // It is only a note, so it is no reason to refuse.
         let links = self.links(&scope).await.unwrap_or_default();
         let by_path = BTreeMap::from_iter(links.iter().map(|(path, link)| (path.as_str(), link)));
         let targets = links.iter().filter_map(|(path, link)| {
             Some((path, link.followed(path, |it| by_path.get(it).map(|it| it.target().into()))?))
         });
-        let mut outside = targets.filter(|(_, it)| !it.parse().is_ok_and(|it| scope.reveals(&it)));
+        let is_inside = |it: SharePath| scope.covers(&it) || scope.leads_through(&it);
+        let mut outside = targets.filter(|(_, it)| !it.parse().is_ok_and(is_inside));
         if let Some((link, target)) = outside.next() {
             out.note(format!(
                 "these paths have {} to outside them, such as `{link}` to `{}`; grant the targets \
@@ -249,44 +254,66 @@ impl Contents {
         Ok(Some(scope))
     }
 
-    /// A number in a scope covers a folder of that name too. That is meant only if the sequence has no
-    /// file, and no link to one.
-    pub async fn without_stray_folders(&self, scope: Scope, out: Output) -> Result<Scope, Refusal> {
-        let Some(frames) = only_frames(&scope) else { return Ok(scope) };
-        let entries = self.entries_within(&frames).await?;
-        let folders = Vec::from_iter(entries.iter().filter(|it| matches!(it.1, Kind::Folder(_))));
-        let mut kept = Vec::new();
-        for ranges in scope.sequences() {
-            let sequence = Scope::new(Vec::new(), ranges.iter().copied().cloned().collect())?;
-            let is_named = |path: &SharePath| {
-                sequence.covers(path) && path.parent().as_ref() == Some(&ranges[0].folder)
-            };
-            let mut strays =
-                Vec::from_iter(folders.iter().map(|it| it.0).filter(|it| is_named(it)));
-            let has_file = async || {
-                let named = || entries.iter().filter(|(path, _)| is_named(path));
-                let links = named().filter(|it| matches!(it.1, Kind::Link(_))).map(|it| it.0);
-                match named().any(|(_, kind)| matches!(kind, Kind::File(_))) {
-                    true => Ok(true),
-                    false => any_leads_to_a_file(self, links).await,
-                }
-            };
-            match strays.first() {
-                Some(first) if has_file().await? => {
-                    out.note(format!(
-                        "left out the folders that are named like frames, such as `{first}`"
-                    ));
-                }
-                _ => strays.clear(),
-            }
-            for range in ranges {
-                kept.extend(without(
-                    range,
-                    strays.iter().filter_map(|it| range.number_of(it.name())).collect(),
-                ));
+    /// Looks at the sequences that were typed with no slash, and are `in_doubt`. One that names folders, but
+    /// no file and no link to one, gets the slash. All others are files.
+    pub async fn with_kinds(
+        &self,
+        scope: Scope,
+        in_doubt: impl Fn(&Frames) -> bool,
+        out: Output,
+    ) -> Result<Scope, Refusal> {
+        let sought =
+            scope.frames().iter().filter(|it| it.kind == FrameKind::Unstated && in_doubt(it));
+        let Ok(sought) = Scope::new(Vec::new(), sought.cloned().collect()) else {
+            return Ok(scope);
+        };
+        let (named, mut folders) = (self.named_by(&sought).await?, BTreeSet::new());
+        for sequence in sought.apart() {
+            let beside = named.get(&sequence.frames()[0].folder).into_iter().flatten();
+            if self.are_only_folders(beside.filter(|it| sequence.covers(&it.0)), out).await? {
+                folders.extend(sequence.frames().iter().cloned());
             }
         }
-        Scope::new(scope.paths().to_vec(), kept)
+        let kind = |it| if folders.contains(it) { FrameKind::Folders } else { FrameKind::Files };
+        let frames = scope.frames().iter().map(|it| it.stated_as(kind(it)));
+        Scope::new(scope.paths().to_vec(), frames.collect())
+    }
+
+    /// It notes the folders that lie among files.
+    async fn are_only_folders(
+        &self,
+        mut named: impl Iterator<Item = &(SharePath, Kind)> + Clone,
+        out: Output,
+    ) -> Result<bool, Refusal> {
+        let Some((first, _)) = named.clone().find(|it| matches!(it.1, Kind::Folder(_))) else {
+            return Ok(false);
+        };
+        let links = named.clone().filter(|it| matches!(it.1, Kind::Link(_))).map(|it| &it.0);
+        let has_file = named.any(|it| matches!(it.1, Kind::File(_)))
+            || any_leads_to_a_file(self, links).await?;
+        if has_file {
+            out.note(format!("left out the folders that are named like frames, such as `{first}`"));
+        }
+        Ok(!has_file)
+    }
+
+    /// What has the names of the `frames`, by folder. Peers list nothing below those folders.
+    async fn named_by(&self, frames: &Scope) -> Result<Named, Refusal> {
+        let mut named =
+            Named::from_iter(frames.frames().iter().map(|it| (it.folder.clone(), vec![])));
+        let entries = match self {
+            Self::Local(catalog) => Vec::from_iter(catalog.entries(frames)?),
+            Self::Listed(capability) => {
+                let listings = named.keys().map(|folder| entries_in(capability, folder));
+                stream::iter(listings).buffered(LISTINGS_AT_ONCE).try_concat().await?
+            }
+        };
+        for (path, kind) in entries.into_iter().filter(|it| frames.covers(&it.0)) {
+            if let Some(beside) = path.parent().and_then(|folder| named.get_mut(&folder)) {
+                beside.push((path, kind));
+            }
+        }
+        Ok(named)
     }
 
     /// Like [`Self::resolve`], but refuses what matches nothing, and notes listed frames that are missing.
@@ -404,6 +431,20 @@ async fn any_leads_to_a_file(
     Ok(false)
 }
 
+/// None if `folder` is no folder.
+async fn entries_in(
+    capability: &Capability,
+    folder: &SharePath,
+) -> Result<Vec<(SharePath, Kind)>, Refusal> {
+    match capability.list(folder).await {
+        Ok(Listed::Folder { entries, .. }) => {
+            entries.iter().map(|it| Ok((folder.join(&it.name)?, it.kind.clone()))).collect()
+        }
+        Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => Ok(Vec::new()),
+        Err(refusal) => Err(refusal),
+    }
+}
+
 fn entries_of(Inventory { files, links, dates, .. }: Inventory) -> BTreeMap<SharePath, Kind> {
     let files = files.into_iter().map(|(path, entry)| (path, Kind::File(entry)));
     let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
@@ -415,12 +456,17 @@ fn only_frames(scope: &Scope) -> Option<Scope> {
     Scope::new(Vec::new(), scope.frames().to_vec()).ok()
 }
 
-/// What a holder of just `scope` pays. It also lists the folders on the way, which show it so
-/// little that each is one page.
+/// What a holder of just `scope` pays. It finds each file in the listing of its folder. It also lists the
+/// folders on the way, which show it so little that each is one page.
 fn measure_alone(inventory: &Inventory, scope: &Scope) -> Measure {
     let tops = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
-    let on_the_way: BTreeSet<&str> =
+    let mut on_the_way: BTreeSet<&str> =
         tops.flat_map(|top| top.lineage().filter(|above| *above != top.as_str())).collect();
+    inventory.folders.iter().for_each(|listed| _ = on_the_way.remove(listed.as_str()));
+    let leaves =
+        inventory.files.iter().map(|it| &it.0).chain(inventory.links.iter().map(|it| &it.0));
+    let looked_up = leaves.filter(|path| scope.paths().binary_search(path).is_ok()).count() as u64;
     let (below, above) = (inventory.measure(), on_the_way.len() as u64);
-    Measure { folders: below.folders + above, reads: below.reads.saturating_add(above), ..below }
+    let reads = below.reads.saturating_add(above) - looked_up;
+    Measure { folders: below.folders + above, reads, ..below }
 }

@@ -436,7 +436,7 @@ fn a_grant_of_frames_leaves_out_a_folder_among_them_but_a_sequence_may_be_all_fo
             let cap = owner
                 .ok(&format!("grant reel --to agent-1 --passes 9 --path {frames} --path sh#@1-2"));
             let codes = files.map(|file| cluster.agent(1).run(&format!("ls {cap} {file}")).code);
-            assert_eq!(codes, [0, 3, 0, 0, 0, 3], "{frames}");
+            assert_eq!(codes, [0, 4, 0, 0, 0, 3], "{frames}");
         }
     }
 }
@@ -454,7 +454,7 @@ fn a_link_to_a_file_counts_as_a_frame_but_a_link_to_a_shot_leaves_the_other_shot
     for owner in [cluster.admin(), cluster.agent(2)] {
         let cap = owner.ok("grant reel --to agent-1 --reads 99 --path held p.#.exr sh#@1-2");
         let codes = files.map(|file| cluster.agent(1).run(&format!("ls {cap} {file}")).code);
-        assert_eq!(codes, [0, 3, 0]);
+        assert_eq!(codes, [0, 4, 0]);
     }
 }
 
@@ -483,6 +483,119 @@ fn a_delegation_in_passes_leaves_out_a_folder_among_its_frames() {
         let cap =
             cluster.agent(2).ok(&format!("delegate {parent} --to agent-1 --passes 9 {paths}"));
         let codes = files.map(|file| cluster.agent(1).run(&format!("ls {cap} {file}")).code);
-        assert_eq!(codes, [0, 3, 0, 0, 0, 3], "{frames}");
+        assert_eq!(codes, [0, 4, 0, 0, 0, 3], "{frames}");
     }
+}
+
+/// Each way of passing on `p.2.exr`, which is a folder, or becomes one.
+#[test]
+fn no_delegation_of_frames_reads_inside_a_folder_among_them() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&["p.1.exr", "p.2.exr/bid", "p.3.exr"].map(|name| (name, 10)));
+    let (admin, holder, job) = (cluster.admin(), cluster.agent(2), cluster.agent(1));
+    let whole = admin.ok("grant reel --to agent-2 --reads 999 --follow");
+    let frames = admin.ok("grant reel --to agent-2 --reads 999 --follow --path p.#.exr");
+    let children = [
+        format!("{whole} --path p.#.exr"),
+        format!("{whole} --path p.#.exr@1-9 --pooled"),
+        format!("{frames} --path p.1.exr p.2.exr p.4.exr"),
+        frames.clone(),
+    ]
+    .map(|parent| holder.ok(&format!("delegate {parent} --to agent-1 --reads 99")));
+    for wider in ["p.#.exr@1-3/", "p.#.exr/", "p.2.exr/bid"] {
+        holder.refused(4, &format!("delegate {frames} --to agent-1 --reads 9 --path {wider}"));
+    }
+    cluster.share(&[("p.4.exr/bid", 10)]);
+    for cap in children {
+        job.ok(&format!("ls {cap} p.1.exr"));
+        for path in ["p.2.exr", "p.2.exr/bid", "p.2.exr/none", "p.4.exr/bid"] {
+            job.refused(4, &format!("cat {cap} {path}"));
+            job.refused(4, &format!("ls {cap} {path}"));
+        }
+        job.refused(3, &format!("cat {cap} p.1.exr/bid"));
+        assert!(!job.ok(&format!("ls {cap}")).contains("p.2"));
+    }
+    let readers = |path| admin.json(&format!("access reel {path}"))["count"].clone();
+    assert_eq!(["p.2.exr/bid", "p.1.exr"].map(readers), [1, 6]);
+}
+
+#[test]
+fn a_holder_gets_and_passes_on_the_very_range_that_it_was_granted() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&["p.1.exr", "p.2.exr/log", "p.3.exr"].map(|name| (name, 10)));
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 99 --path p.#.exr@1-3");
+    cluster.agent(1).ok(&format!("get {cap} copy --path p.#.exr@1-3"));
+    assert_eq!(fs::read_dir(cluster.path("copy")).unwrap().count(), 2);
+    for count in ["--reads 5", "--passes 1 --pooled"] {
+        cluster.agent(1).ok(&format!("delegate {cap} --to agent-2 {count} --path p.#.exr@1-3"));
+    }
+}
+
+#[test]
+fn numbered_folders_are_delegated_with_a_slash_or_with_no_extension() {
+    let cluster = Cluster::with(0, 2);
+    let files = ["sh1/a", "sh2/a", "sh3/a", "v1.zarr/a", "v2.zarr/a", "f1", "f2/a"];
+    cluster.share(&files.map(|name| (name, 10)));
+    let (parent, holder) = (cluster.grant(999), cluster.agent(1));
+    for (typed, shown, codes) in [
+        ("sh#@1-2", "sh%01d@1-2/", [0, 0, 3, 3, 3, 3, 3]),
+        ("v#.zarr@1-2/", "v%01d.zarr@1-2/", [3, 3, 3, 0, 0, 3, 3]),
+        ("v#.zarr@1-2", "v%01d.zarr@1-2", [3, 3, 3, 4, 4, 3, 3]),
+        ("f#@1-2", "f%01d@1-2", [3, 3, 3, 3, 3, 0, 4]),
+        ("f#/", "f%01d@0-4294967295/", [3, 3, 3, 3, 3, 0, 0]),
+    ] {
+        let cap = holder.ok(&format!("delegate {parent} --to agent-2 --reads 50 --path {typed}"));
+        assert_eq!(holder.json(&format!("show {cap}"))["paths"][0], shown);
+        assert_eq!(files.map(|it| cluster.agent(2).run(&format!("ls {cap} {it}")).code), codes);
+    }
+    // What only selects takes whatever has the names.
+    holder.ok(&format!("get {parent} copy --path f#@1-2"));
+    assert!(cluster.path("copy/f1").exists() && cluster.path("copy/f2/a").exists());
+    let inside = cluster.admin().ok("grant reel --to agent-2 --reads 9 --path v1.zarr/a");
+    cluster.admin().ok("revoke --share reel --path v#.zarr@1-2");
+    cluster.agent(2).refused(4, &format!("cat {inside} v1.zarr/a"));
+}
+
+#[test]
+fn a_pass_costs_the_same_on_the_publisher_on_another_owner_and_in_a_delegation() {
+    let cluster = Cluster::with(0, 2);
+    let files = Vec::from_iter((0..200).map(|it| format!("sh{}/f{it}.exr", it % 4)));
+    cluster.share(&Vec::from_iter(files.iter().map(|it| (it.as_str(), 10))));
+    cluster.admin().ok("owners reel --add agent-2");
+    let parent = cluster.grant(999);
+    for paths in [files[..150].join(" "), "sh1 sh2/f#.exr sh3/f3.exr".into()] {
+        let options = format!("--to agent-1 --dry-run --path {paths}");
+        let passes = [
+            cluster.admin().json(&format!("grant reel {options}")),
+            cluster.agent(2).json(&format!("grant reel {options}")),
+            cluster.agent(1).json(&format!("delegate {parent} {options}")),
+        ]
+        .map(|it| it["reads_per_pass"].as_u64().unwrap());
+        assert_eq!(passes, [passes[0]; 3]);
+    }
+    let paths = files.join(" ");
+    let cap = cluster.agent(2).ok(&format!("grant reel --to agent-1 --passes 1 --path {paths}"));
+    cluster.agent(1).ok(&format!("get {cap} copy --path {paths}"));
+}
+
+#[test]
+fn an_on_demand_mirror_shows_no_folder_among_frames_although_it_has_cached_one() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&["s/p.1.exr", "s/p.2.exr/bid"].map(|name| (name, 10)));
+    let (admin, job) = (cluster.admin(), cluster.agent(1));
+    admin.ok("mirror add reel --to peer-1 --on-demand");
+    let whole = cluster.grant(99);
+    let frames = admin.ok("grant reel --to agent-1 --reads 99 --path s/p.#.exr");
+    let uses = || {
+        job.bytes(&format!("cat {frames} s/p.1.exr"));
+        job.ok(&format!("ls {frames} s/p.1.exr"));
+        job.refused(4, &format!("ls {frames} s/p.2.exr"));
+        job.refused(4, &format!("cat {frames} s/p.2.exr"));
+    };
+    uses();
+    job.ok(&format!("get {whole} copy"));
+    uses();
+    job.refused(4, &format!("cat {frames} s/p.2.exr/bid"));
+    cluster.stop("admin");
+    job.refused(4, &format!("ls {frames} s/p.2.exr"));
 }

@@ -63,7 +63,7 @@ fn lacks_a_name(scope: &Scope, folder: &SharePath, entries: &[Entry]) -> bool {
         }
         false => is_lacking(&range.folder),
     };
-    !scope.covers(folder)
+    !scope.covers_all(folder)
         && (scope.paths().iter().any(is_lacking) || scope.frames().iter().any(lacks_a_frame))
 }
 

@@ -190,7 +190,7 @@ impl Capability {
             inventory.listing_reads += pages;
             for Entry { name, spelling, kind, .. } in entries.iter() {
                 let child = path.join(name)?;
-                if !scope.covers(&child) {
+                if !scope.covers(&child) || !scope.shows(&child, matches!(kind, Kind::Folder(_))) {
                     continue;
                 }
                 inventory.spellings.extend(spelling.clone().map(|it| (child.clone(), it)));

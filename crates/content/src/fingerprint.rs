@@ -26,7 +26,8 @@ impl Listing {
                         Kind::File(file) => Target::File(*file).write(&mut shown),
                         Kind::Link(link) => Target::Link(link.clone()).write(&mut shown),
                         Kind::Folder(_) => {
-                            let is_whole = path.join(&entry.name).is_ok_and(|it| scope.covers(&it));
+                            let is_whole =
+                                path.join(&entry.name).is_ok_and(|it| scope.covers_all(&it));
                             let digest = entry.digest.as_deref().filter(|_| is_whole);
                             shown.push(u8::MAX);
                             shown.extend(digest.map_or([0; 32], |it| it.0));

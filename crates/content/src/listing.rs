@@ -15,7 +15,7 @@ use crate::folder::{Folder, FolderKey, NO_ROWS};
 use crate::folder_ref::{FolderRef, Salt, branch, read_time, write_time};
 use crate::row::{FOLDER, Row, Target};
 use crate::shape::{Span, Value};
-use crate::tree::{At, Found, Node, shows};
+use crate::tree::{At, Found, Node};
 use crate::{BadProof, Entry, FileEntry, Link, Modified, path_proof};
 
 // Tags of the nodes in a page.
@@ -46,7 +46,7 @@ pub(crate) fn write<'a, N: Node<'a>>(
             None
         }
         At::Folder(node) => {
-            let page = Page { folder: node.hashed()?, whole: scope.covers(path) };
+            let page = Page { folder: node.hashed()?, whole: scope.covers_all(path) };
             let room = (OPERATION_BYTES as usize).saturating_sub(FRAME_BYTES + way.len());
             let (shown, next) = match cursor.checked_sub(RECOUNT).filter(|_| !page.whole) {
                 Some(count) => {
@@ -102,7 +102,7 @@ pub(crate) fn read(
             position: cursor,
             entries,
         };
-        if scope.covers(path) { page.whole()? } else { page.filtered()? }
+        if scope.covers_all(path) { page.whole()? } else { page.filtered()? }
     } else {
         match Target::read(path, &mut body)? {
             Target::File(file) => (Target::File(file), Listing::File(file)),
@@ -129,7 +129,7 @@ impl Page<'_> {
         (cursor.min(rows.into()) as u32..rows).filter(move |position| {
             let row = &self.folder.rows[*position as usize];
             self.whole
-                || path.join(&row.name).is_ok_and(|it| shows(scope, &it, row.target.is_folder()))
+                || path.join(&row.name).is_ok_and(|it| scope.shows(&it, row.target.is_folder()))
         })
     }
 
@@ -263,7 +263,7 @@ impl Checker<'_, '_> {
                 key.salt(span.start)
             }
             (Some(_), _) => return Err(BadProof("it leaves entries out")),
-            (None, _) if shows(self.scope, &path, row.target.is_folder()) => self.body.array()?,
+            (None, _) if self.scope.shows(&path, row.target.is_folder()) => self.body.array()?,
             (None, _) => return Err(BadProof("it lists a name outside the scope")),
         };
         self.entries.push(row.entry());

@@ -18,8 +18,8 @@ use crate::{FileEntry, listing, manifest_copy, path_proof};
 pub trait Source: Send + Sync {
     /// Appends the reply to `operation`: a proof, and only bytes that match it.
     ///
-    /// What lies outside `terms.scope` is refused exactly as if it were absent. On any error `out`
-    /// is left as it was.
+    /// What lies outside `terms.scope` is refused exactly as if it were absent, but a folder that has
+    /// the name of a frame is denied. On any error `out` is left as it was.
     fn answer(
         &self,
         terms: &Terms,
@@ -140,20 +140,27 @@ impl<'a> Admitted<'a> {
     /// A link on the way is named to a holder who may see it. Only the holder follows it, by asking
     /// for its target, so no link widens a scope.
     fn find<'t, N: Node<'t>>(&self, top: N, path: &SharePath) -> Result<Found<'t, N>, Fault> {
-        let named = self.covered || self.terms.scope.reveals(path);
-        let found = if named { top.find(path)? } else { None };
-        let absent = || Refusal::NoSuchPath(path.clone());
-        let found = found.filter(|found| self.covered || matches!(found.at, At::Folder(_)));
-        let found = found.ok_or_else(absent)?;
-        if matches!(found.at, At::Leaf(Target::Link(_))) {
-            let link = path.lineage().nth(found.trail.len()).and_then(|link| link.parse().ok());
-            match link.filter(|link| self.terms.scope.covers(link)) {
-                Some(link) if link == *path => {}
-                Some(link) => return Err(Refusal::IsLink(link).into()),
-                None => return Err(absent().into()),
+        let (scope, absent) = (&self.terms.scope, || Refusal::NoSuchPath(path.clone()));
+        let frame = match self.covered || scope.leads_through(path) {
+            true => None,
+            false => Some(scope.frame_above(path).ok_or_else(absent)?),
+        };
+        let sought = frame.as_ref().unwrap_or(path);
+        let found = top.find(sought)?.ok_or_else(absent)?;
+        match found.at {
+            At::Folder(_) if frame.is_none() && scope.shows(path, true) => Ok(found),
+            At::Folder(_) => Err(Refusal::no_frame(sought).into()),
+            At::Leaf(Target::Link(_)) => {
+                let link = path.lineage().nth(found.trail.len()).and_then(|link| link.parse().ok());
+                match link.filter(|link| scope.covers(link)) {
+                    Some(link) if link == *path => Ok(found),
+                    Some(link) => Err(Refusal::IsLink(link).into()),
+                    None => Err(absent().into()),
+                }
             }
+            At::Leaf(_) if self.covered => Ok(found),
+            At::Leaf(_) => Err(absent().into()),
         }
-        Ok(found)
     }
 }
 

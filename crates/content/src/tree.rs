@@ -61,10 +61,10 @@ pub(crate) trait Node<'a>: Copy {
         let mut next = move || {
             let Some((path, above)) = waiting.pop() else { return Ok(None) };
             let node = above.map_or(Ok(self), |(above, position)| above.below(position))?;
-            let (mut shown, whole) = (Vec::new(), scope.covers(&path));
+            let (mut shown, whole) = (Vec::new(), scope.covers_all(&path));
             for (position, row) in node.folder().rows.iter().enumerate() {
                 let child = path.join(&row.name).map_err(Fault::damaged)?;
-                if whole || shows(scope, &child, row.target.is_folder()) {
+                if whole || scope.shows(&child, row.target.is_folder()) {
                     if row.target.is_folder() && node.has_below(position) {
                         waiting.push((child.clone(), Some((node, position))));
                     }
@@ -95,9 +95,4 @@ pub(crate) enum At<'a, N> {
 pub(crate) struct Visit<'a> {
     pub path: SharePath,
     pub shown: Vec<(SharePath, &'a Row)>,
-}
-
-/// Whether a holder of `scope` may learn of what is at `path`.
-pub(crate) fn shows(scope: &Scope, path: &SharePath, is_folder: bool) -> bool {
-    if is_folder { scope.reveals(path) } else { scope.covers(path) }
 }

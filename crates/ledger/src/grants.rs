@@ -10,10 +10,11 @@ use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::AuditAction;
 use countdown_model::writing::{CREATES, OVERWRITES};
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{FrameKind, Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
+use crate::issue::with_kind;
 use crate::state::Ledger;
 
 /// The most leaves that one command makes, which keeps it short.
@@ -60,7 +61,10 @@ impl Ledger {
         let share = self.overseen_share(call.by, name, "look up its paths")?;
         self.require_shared(share)?;
         let to = vec![self.devices[call.by].name.clone()];
-        let issue = Issue { to, reads: COUNT, scope: scope.clone(), leaves: Some(1) };
+        let mut issue = Issue { to, reads: COUNT, scope: scope.clone(), leaves: Some(1) };
+        if !self.replays_format8() {
+            issue = with_kind(&issue, FrameKind::Folders)?;
+        }
         if root == NEWEST && !self.replays_format7() {
             return self.grant_following(call, name, &issue);
         }
@@ -94,7 +98,7 @@ impl Ledger {
     fn edition_to_grant(&self, share: ShareId, root: Hash) -> Result<Edition, Refusal> {
         let name = &self.shares[share].name;
         self.held_edition(share, root).ok_or_else(|| {
-            Refusal::Unavailable(format!("no peer holds that version of `{name}`; grant another"))
+            self.unheld(format!("no peer holds that version of `{name}`; grant another"))
         })
     }
 

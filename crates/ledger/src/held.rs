@@ -45,9 +45,13 @@ impl Ledger {
             }
             None => format!("share it again, or name paths in `countdown mirror list {name}`"),
         };
-        Err(Refusal::Unavailable(format!(
+        Err(self.unheld(format!(
             "no peer holds all of those paths in version {number} of `{name}`; {way_out}"
         )))
+    }
+
+    pub(crate) fn unheld(&self, why: String) -> Refusal {
+        if self.replays_format8() { Refusal::Unavailable(why) } else { Refusal::Unheld(why) }
     }
 
     /// Whether a mirror may have these paths from the wait of a publisher that has gone. Mirrors report

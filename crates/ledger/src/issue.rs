@@ -6,7 +6,7 @@ use countdown_model::command::{Done, Issue, Receipt};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, Effort, Name, Refusal, Scope, ShareId};
+use countdown_model::{CapId, Effort, FrameKind, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
@@ -23,6 +23,10 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.shares.named(name)?;
         let effort = &self.effort();
+        let issue = &match for_mirror || self.replays_format8() {
+            true => issue.clone(),
+            false => with_kind(issue, FrameKind::Files)?,
+        };
         let is_copy = for_mirror && self.is_own_repair(call.by, share, issue, effort)?;
         if is_copy {
             self.require_room_for_repair(share, call.by)?;
@@ -106,13 +110,7 @@ impl Ledger {
         if self.caps.lineage(slot).count() >= DEPTH {
             return Err(Refusal::over_limit("levels of delegation", DEPTH));
         }
-        if let Some(scope) = &issue.scope
-            && let Some(item) =
-                self.scopes[parent.scope].first_outside_within(scope, &self.effort())?
-        {
-            let fault = format!("`{item}` is outside the parent's paths; name only paths within");
-            return Err(Refusal::Denied(fault));
-        }
+        let scope = issue.scope.as_ref().map(|it| self.scope_of_child(parent, it)).transpose()?;
         let most = self.stated_leaves(slot);
         let leaves = issue.leaves.unwrap_or(DEFAULT_LEAVES.min(most));
         if leaves > most {
@@ -131,15 +129,24 @@ impl Ledger {
             share: parent.share,
             root: pinned.map_or(parent.root, |version| version.root),
             published_unix_ms: pinned.map_or(0, |version| version.published_unix_ms),
-            scope: issue
-                .scope
-                .as_ref()
-                .map_or(parent.scope, |scope| self.scopes.intern(call.by, scope)),
+            scope: scope.map_or(parent.scope, |scope| self.scopes.intern(call.by, &scope)),
             pooled: count.is_none(),
             leaves,
             ..Cap::default()
         };
         Ok(self.issue_to_all(call, AuditAction::Delegated, model, issue.reads, holders))
+    }
+
+    fn scope_of_child(&self, parent: &Cap, asked: &Scope) -> Result<Scope, Refusal> {
+        let (held, effort) = (&self.scopes[parent.scope], &self.effort());
+        if self.replays_format8() {
+            return held.require_within(asked, effort).map(|()| asked.clone());
+        }
+        match Rights::of(parent.root) {
+            // A writer's frames were files before a scope could say so.
+            Some(_) => held.stated_as(FrameKind::Files)?.delegated(asked, effort),
+            None => held.delegated(asked, effort),
+        }
     }
 
     /// The count from which a child of `parent` takes its units, unless all its children are pooled.
@@ -325,6 +332,12 @@ impl Ledger {
         let free = self.caps[parent].units().free;
         if asked <= free { Ok(()) } else { Err(Refusal::TooFewLeft { asked, free }) }
     }
+}
+
+/// `issue`, with `kind` for the sequences that have none.
+pub(crate) fn with_kind(issue: &Issue, kind: FrameKind) -> Result<Issue, Refusal> {
+    let scope = issue.scope.as_ref().map(|it| it.stated_as(kind)).transpose()?;
+    Ok(Issue { scope, ..issue.clone() })
 }
 
 fn check_count(reads: u64) -> Result<(), Refusal> {

@@ -294,7 +294,7 @@ impl RouteTable {
         {
             return Some(scope);
         }
-        if scope.covers_counting(path, effort) {
+        if scope.covers_counting(path, effort) || scope.frame_above(path).is_some() {
             return Scope::new(vec![path.clone()], Vec::new()).ok();
         }
         effort.add(scope.size(), scope.encoded_bytes() / scope.size());

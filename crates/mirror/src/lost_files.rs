@@ -39,7 +39,7 @@ pub async fn require_not_lost(
     if !is_lost {
         return Ok(());
     }
-    Err(Refusal::Unavailable(format!(
+    Err(Refusal::Unheld(format!(
         "no peer holds all of those paths in version {} of `{name}`; share its latest files again",
         share.number
     )))

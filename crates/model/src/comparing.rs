@@ -1,11 +1,12 @@
 //! Compares two scopes. Every answer is exact. A comparison that passes its [`Effort`] is refused.
 
+use std::fmt::Display;
 use std::slice;
 
 use crate::overlap::overlap;
 use crate::scope::inside;
-use crate::sorted_frames::{self, beside, first_name, folders, in_folder, sequences};
-use crate::{Effort, Frames, Refusal, Scope, SharePath, limits};
+use crate::sorted_frames::{self, Among, beside, folders, in_folder, naming, sequences};
+use crate::{Effort, FrameKind, Frames, Refusal, Scope, SharePath, limits};
 
 impl Scope {
     /// The first item of `other` that this scope does not cover, if there is one.
@@ -31,15 +32,15 @@ impl Scope {
         }
         for path in other.paths() {
             effort.check()?;
-            if !self.covers_counting(path, effort) {
+            if !self.covers_all_counting(path, effort) {
                 return Ok(Some(path.to_string()));
             }
         }
-        let mut one_by_one = 0..limits::SCOPE_ITEMS;
+        let (mut one_by_one, kinds) = (0..limits::SCOPE_ITEMS, self.kinds());
         for ranges in folders(other.frames(), effort) {
             let folder = &ranges[0].folder;
             effort.check()?;
-            if self.covers_counting(folder, effort) {
+            if self.covers_all_counting(folder, effort) {
                 continue;
             }
             let own = in_folder(self.frames(), folder.as_str(), effort);
@@ -50,11 +51,11 @@ impl Scope {
                     let is_file = |path: &SharePath| below(path, folder).cmp(&name);
                     effort.add(8, name.len());
                     Ok(one_by_one.next().is_none()
-                        || (!sorted_frames::name(own, &name, effort)
+                        || (naming(own, &name, Among::covering(range.kind), effort).is_none()
                             && effort.find(files, name.len(), is_file).is_empty()))
                 };
                 effort.check()?;
-                if !sorted_frames::surround(own, range, effort)
+                if !sorted_frames::surround(own, kinds, range, effort)
                     && effort.any(range.first..=range.last, lacks)?
                 {
                     return Ok(Some(range.to_string()));
@@ -62,6 +63,38 @@ impl Scope {
             }
         }
         Ok(None)
+    }
+
+    /// What a holder of this scope passes on if it delegates `asked`. A sequence of no stated kind is
+    /// files, and so is a path that this scope has only as a frame. Refused unless that lies within.
+    pub fn delegated(&self, asked: &Self, effort: &Effort) -> Result<Self, Refusal> {
+        effort.check()?;
+        let asked = asked.stated_as(FrameKind::Files)?;
+        let (mut paths, mut frames) = (Vec::new(), asked.frames().to_vec());
+        if let Ok(sequences) = Self::new(Vec::new(), frames.clone()) {
+            self.require_within(&sequences, effort)?;
+        }
+        for path in asked.paths() {
+            effort.check()?;
+            match self.covers_all_counting(path, effort) {
+                true => paths.push(path.clone()),
+                false => frames.push(self.as_frame(path, effort).ok_or_else(|| outside(path))?),
+            }
+        }
+        if paths.len() == asked.paths().len() { Ok(asked) } else { Self::new(paths, frames) }
+    }
+
+    /// Refuses a `child` that covers more than this scope.
+    pub fn require_within(&self, child: &Self, effort: &Effort) -> Result<(), Refusal> {
+        self.first_outside_within(child, effort)?.map_or(Ok(()), |item| Err(outside(item)))
+    }
+
+    /// The frame of this scope that is `path`.
+    fn as_frame(&self, path: &SharePath, effort: &Effort) -> Option<Frames> {
+        let among = (Among::All, Among::Folders);
+        let range = sorted_frames::covering(self.frames(), path.as_str(), among, effort)?;
+        let number = range.number_of(path.name())?;
+        Some(Frames { first: number, last: number, ..range.clone() })
     }
 
     /// Whether it covers all of `other`, as [`Self::first_outside`] judges.
@@ -80,22 +113,32 @@ impl Scope {
         let (few, many) = if self.size() <= other.size() { (self, other) } else { (other, self) };
         let meets_frames = |ranges: &[Frames]| {
             let folder = &ranges[0].folder;
-            let is_in_frame = |path: &SharePath| {
+            let is_in_frame = |path: &SharePath, at| {
                 effort.add(1, path.as_str().len());
-                Ok(sorted_frames::name(ranges, first_name(below(path, folder)), effort))
+                let rest = below(path, folder);
+                let (name, among) =
+                    rest.split_once('/').map_or((rest, at), |(name, _)| (name, Among::Folders));
+                Ok(naming(ranges, name, among, effort).is_some())
             };
             let deeper = inside(many.frames(), |range| &range.folder, folder, effort);
             let theirs = in_folder(many.frames(), folder.as_str(), effort);
-            Ok(many.covers_counting(folder, effort)
-                || effort.any(inside(many.paths(), |path| path, folder, effort), is_in_frame)?
-                || effort.any(folders(deeper, effort), |it| is_in_frame(&it[0].folder))?
+            let paths = || inside(many.paths(), |path| path, folder, effort);
+            Ok(many.covers_all_counting(folder, effort)
+                || effort.any(paths(), |it| is_in_frame(it, Among::All))?
+                || effort.any(folders(deeper, effort), |it| {
+                    is_in_frame(&it[0].folder, Among::Folders)
+                })?
                 || shared_frames(ranges, theirs, effort, |_| true)?)
         };
-        Ok(effort.any(few.paths(), |path| Ok(many.reveals_counting(path, effort)))?
+        let meets_path = |path| {
+            Ok(many.covers_counting(path, effort) || many.leads_through_counting(path, effort))
+        };
+        Ok(effort.any(few.paths(), meets_path)?
             || effort.any(folders(few.frames(), effort), meets_frames)?)
     }
 
-    /// The paths and the frames that both scopes cover. They may be more than a scope can have.
+    /// The paths and the frames that both scopes cover. They may be more than a scope can have. A name
+    /// that one of them covers only as a file may come without that limit.
     pub fn common_within(
         &self,
         other: &Self,
@@ -109,7 +152,7 @@ impl Scope {
             }
             for ranges in folders(one.frames(), effort) {
                 effort.check()?;
-                if other.covers_counting(&ranges[0].folder, effort) {
+                if other.covers_all_counting(&ranges[0].folder, effort) {
                     effort.add(8 * ranges.len(), 0);
                     frames.extend_from_slice(ranges);
                 }
@@ -122,9 +165,9 @@ impl Scope {
         Ok((paths, frames))
     }
 
-    /// The parts of `range` that this scope covers.
+    /// The parts of `range` whose names this scope covers.
     pub fn clip(&self, range: &Frames) -> Vec<Frames> {
-        if self.covers(&range.folder) {
+        if self.covers_all(&range.folder) {
             return vec![range.clone()];
         }
         Effort::in_full(|effort| {
@@ -137,6 +180,10 @@ impl Scope {
             Ok(parts)
         })
     }
+}
+
+fn outside(item: impl Display) -> Refusal {
+    Refusal::Denied(format!("`{item}` is outside the parent's paths; name only paths within"))
 }
 
 /// Gives `is_enough` the frames of `own` that are also in `other`, until it says so. Both are of one

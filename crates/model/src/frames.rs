@@ -1,21 +1,88 @@
 //! A range of frames in one sequence.
 
+use std::borrow::Cow;
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Refusal, SharePath, escape};
 
 /// An inclusive range of numbered names in one folder, typed `sh010/plate.%04d.exr@1001-1100`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Frames {
     pub folder: SharePath,
     pub prefix: String,
     pub suffix: String,
     /// Numbers are padded with zeros to this many digits.
     pub width: u8,
+    pub kind: FrameKind,
     pub first: u32,
     pub last: u32,
+}
+
+/// Whether a numbered name covers what lies below it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FrameKind {
+    /// Typed with no slash. It selects whatever has the name, but is issued as [`Self::Files`].
+    /// Capabilities from before format 9 have it too.
+    Unstated,
+    /// Only files and links.
+    Files,
+    /// Folders too, with all that is in them. Typed with a slash at the end.
+    Folders,
+}
+
+impl FrameKind {
+    pub(crate) const ALL: [Self; 3] = [Self::Unstated, Self::Files, Self::Folders];
+
+    /// Whether it covers a folder that has a frame's name.
+    pub fn has_folders(self) -> bool {
+        self != Self::Files
+    }
+
+    /// Ends the stored suffix. No name holds either character.
+    fn mark(self) -> Option<char> {
+        match self {
+            Self::Unstated => None,
+            Self::Files => Some('\0'),
+            Self::Folders => Some('/'),
+        }
+    }
+}
+
+/// The form in which every release has stored and sent a range.
+#[derive(Serialize, Deserialize)]
+struct Stored<'a> {
+    folder: Cow<'a, SharePath>,
+    prefix: Cow<'a, str>,
+    suffix: Cow<'a, str>,
+    width: u8,
+    first: u32,
+    last: u32,
+}
+
+impl Serialize for Frames {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { ref folder, ref prefix, ref suffix, width, kind, first, last } = *self;
+        let suffix = kind.mark().map_or(suffix.into(), |mark| format!("{suffix}{mark}").into());
+        Stored { folder: Cow::Borrowed(folder), prefix: prefix.into(), suffix, width, first, last }
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Frames {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Stored { folder, prefix, suffix, width, first, last } =
+            Stored::deserialize(deserializer)?;
+        let (folder, prefix, mut suffix) =
+            (folder.into_owned(), prefix.into_owned(), suffix.into_owned());
+        let marked = FrameKind::ALL.into_iter().find(|it| it.mark() == suffix.chars().next_back());
+        let kind = marked.unwrap_or(FrameKind::Unstated);
+        if kind.mark().is_some() {
+            suffix.pop();
+        }
+        Ok(Self { folder, prefix, suffix, width, kind, first, last })
+    }
 }
 
 impl Frames {
@@ -36,6 +103,12 @@ impl Frames {
         (exact && (self.first..=self.last).contains(&number)).then_some(number)
     }
 
+    /// The same names, as `kind` unless they have one.
+    pub fn stated_as(&self, kind: FrameKind) -> Self {
+        let kind = if self.kind == FrameKind::Unstated { kind } else { self.kind };
+        Self { kind, ..self.clone() }
+    }
+
     /// The bytes of its folder, prefix and suffix.
     pub fn text_bytes(&self) -> usize {
         self.folder.as_str().len() + self.prefix.len() + self.suffix.len()
@@ -52,8 +125,8 @@ impl Frames {
     }
 
     pub(crate) fn same_sequence(&self, other: &Self) -> bool {
-        (&self.folder, &self.prefix, &self.suffix, self.width)
-            == (&other.folder, &other.prefix, &other.suffix, other.width)
+        (&self.folder, &self.prefix, &self.suffix, self.width, self.kind)
+            == (&other.folder, &other.prefix, &other.suffix, other.width, other.kind)
     }
 
     pub(crate) fn check(&self) -> Result<(), Refusal> {
@@ -73,6 +146,7 @@ impl fmt::Display for Frames {
             write!(f, "{}/", self.folder)?;
         }
         let (prefix, suffix) = (escape(&self.prefix), escape(&self.suffix));
-        write!(f, "{prefix}%0{}d{suffix}@{}-{}", self.width, self.first, self.last)
+        let slash = if self.kind == FrameKind::Folders { "/" } else { "" };
+        write!(f, "{prefix}%0{}d{suffix}@{}-{}{slash}", self.width, self.first, self.last)
     }
 }

@@ -51,7 +51,7 @@ pub use effort::Effort;
 #[cfg(debug_assertions)]
 pub use effort::steps_taken;
 pub use encoding::encode_into;
-pub use frames::Frames;
+pub use frames::{FrameKind, Frames};
 pub use ids::{
     CapId, DeviceId, GroupId, Hash, InvitationId, LineId, Name, Position, RunId, ShareId,
 };

@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Frames, Refusal, SharePath, limits};
+use crate::{FrameKind, Frames, Refusal, SharePath, limits};
 
 const UDIM_TOKENS: [&str; 3] = ["<UDIM>", "<udim>", "%(UDIM)d"];
 const UDIM_TILES: RangeInclusive<i64> = 1001..=9999;
@@ -115,6 +115,7 @@ impl<'a> Pattern<'a> {
                 prefix: format!("{}{sign}", self.prefix),
                 suffix: self.suffix.into(),
                 width,
+                kind: FrameKind::Unstated,
                 first: first.try_into().ok()?,
                 last: last.try_into().ok().filter(|_| first <= last)?,
             })

@@ -108,6 +108,9 @@ pub enum Refusal {
          its issuer repeat it if it failed"
     )]
     Unconfirmed,
+    /// No peer holds these paths of this version, so nothing was granted.
+    #[error("{0}")]
+    Unheld(String),
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -145,6 +148,14 @@ impl Refusal {
         Self::BadInput(format!("too many {what}: the limit is {limit}"))
     }
 
+    /// The refusal of a folder that has the name of one of a capability's files.
+    pub fn no_frame(folder: &SharePath) -> Self {
+        Self::Denied(format!(
+            "`{folder}` is a folder, and this capability has only the files of that sequence; ask for \
+             one whose sequence ends in a slash"
+        ))
+    }
+
     /// What the caller should make of it.
     pub fn outcome(&self) -> Outcome {
         match self {
@@ -169,6 +180,7 @@ impl Refusal {
             | Self::OtherCopiesStopped(..)
             | Self::StaleRequest
             | Self::Unconfirmed
+            | Self::Unheld(_)
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
             Self::Replaced(_) | Self::Pruned(_) | Self::Mixed(_) => Outcome::Replaced,

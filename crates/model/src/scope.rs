@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::frames::Frames;
-use crate::sorted_frames::{self, common_bytes, in_folder};
+use crate::frames::{FrameKind, Frames};
+use crate::sorted_frames::{self, Among, common_bytes, in_folder};
 use crate::{Effort, Refusal, SharePath, limits, notation};
 
 /// The most items that [`Scope::parse`] holds before it merges them and checks the limits.
@@ -25,6 +25,9 @@ struct Items {
     frames: Box<[Frames]>,
     #[serde(skip)]
     encoded_bytes: usize,
+    /// Those of `frames`, each once.
+    #[serde(skip)]
+    kinds: Box<[FrameKind]>,
 }
 
 impl Scope {
@@ -69,15 +72,26 @@ impl Scope {
     fn of_sorted(paths: Box<[SharePath]>, frames: Box<[Frames]>) -> Self {
         let counter = postcard::ser_flavors::Size::default();
         let size = postcard::serialize_with_flavor(&(&paths, &frames), counter);
-        Self(Arc::new(Items { paths, frames, encoded_bytes: size.expect("a scope encodes") }))
+        let is_there = |kind: &FrameKind| frames.iter().any(|range| range.kind == *kind);
+        let kinds = FrameKind::ALL.into_iter().filter(is_there).collect();
+        Self(Arc::new(Items {
+            paths,
+            frames,
+            encoded_bytes: size.expect("a scope encodes"),
+            kinds,
+        }))
     }
 
-    /// Reads typed items: each a file, a folder, or frames such as `p.####.exr@1-9x2,20`.
+    /// Reads typed items: each a file, a folder, or frames such as `p.####.exr@1-9x2,20`. A slash
+    /// after frames makes them [folders](FrameKind::Folders).
     pub fn parse<S: AsRef<str>>(items: impl IntoIterator<Item = S>) -> Result<Self, Refusal> {
         let (mut paths, mut frames) = (Vec::new(), Vec::new());
         for item in items {
             let path: SharePath = item.as_ref().parse()?;
             match notation::listed_frames(&path) {
+                Some(ranges) if item.as_ref().ends_with('/') => {
+                    frames.extend(ranges?.iter().map(|it| it.stated_as(FrameKind::Folders)));
+                }
                 Some(ranges) => frames.extend(ranges?),
                 None => paths.push(path),
             }
@@ -98,6 +112,18 @@ impl Scope {
     /// The frame ranges, sorted by folder.
     pub fn frames(&self) -> &[Frames] {
         &self.0.frames
+    }
+
+    pub(crate) fn kinds(&self) -> &[FrameKind] {
+        &self.0.kinds
+    }
+
+    /// The same names, with `kind` for the sequences that have none.
+    pub fn stated_as(&self, kind: FrameKind) -> Result<Self, Refusal> {
+        if !self.kinds().contains(&FrameKind::Unstated) {
+            return Ok(self.clone());
+        }
+        Self::new(self.paths().into(), self.frames().iter().map(|it| it.stated_as(kind)).collect())
     }
 
     /// How many paths and frame ranges it has.
@@ -139,14 +165,37 @@ impl Scope {
         paths.chain(self.frames().iter().map(Frames::to_string))
     }
 
-    /// Whether `path`, and everything below it, may be read.
+    /// Whether a file or link at `path` may be read.
     pub fn covers(&self, path: &SharePath) -> bool {
         self.covers_counting(path, &Effort::unlimited())
     }
 
-    /// Whether `path` may be named: it is covered, or is a folder on the way to something covered.
+    /// Whether `path`, and everything below it, may be read.
+    pub fn covers_all(&self, path: &SharePath) -> bool {
+        self.covers_all_counting(path, &Effort::unlimited())
+    }
+
+    /// Whether a listing shows the entry at `path`.
+    pub fn shows(&self, path: &SharePath, is_folder: bool) -> bool {
+        if is_folder {
+            self.covers_all(path) || self.leads_through(path)
+        } else {
+            self.covers(path)
+        }
+    }
+
+    /// Whether the answer about `path` depends on the share. It is covered, is a folder on the way to
+    /// something covered, or lies behind a frame, which may be a link.
     pub fn reveals(&self, path: &SharePath) -> bool {
         self.reveals_counting(path, &Effort::unlimited())
+    }
+
+    /// The frame that `path` lies behind.
+    pub fn frame_above(&self, path: &SharePath) -> Option<SharePath> {
+        let (among, effort) = ((Among::All, Among::All), &Effort::unlimited());
+        let range = sorted_frames::covering(self.frames(), path.as_str(), among, effort)?;
+        let frame = path.lineage().nth(range.folder.parts().count() + 1)?;
+        SharePath::in_any_form(frame).ok().filter(|frame| frame != path)
     }
 
     /// Whether `folder` is the top one, or some item lies below it.
@@ -156,17 +205,30 @@ impl Scope {
 
     /// [`Self::covers`]. Its steps, at most a few searches for each item, are added to `effort`.
     pub fn covers_counting(&self, path: &SharePath, effort: &Effort) -> bool {
-        any_covers(self.paths(), path, effort)
-            || (!self.frames().is_empty()
-                && sorted_frames::cover(self.frames(), path.as_str(), effort))
+        self.has(path, (Among::All, Among::Folders), effort)
+    }
+
+    /// [`Self::covers_all`], with its steps added to `effort`.
+    pub fn covers_all_counting(&self, path: &SharePath, effort: &Effort) -> bool {
+        match self.kinds() {
+            [FrameKind::Files] => any_covers(self.paths(), path, effort),
+            _ => self.has(path, (Among::Folders, Among::Folders), effort),
+        }
     }
 
     /// [`Self::reveals`], with its steps added to `effort`.
     pub fn reveals_counting(&self, path: &SharePath, effort: &Effort) -> bool {
-        self.covers_counting(path, effort) || self.leads_through_counting(path, effort)
+        self.has(path, (Among::All, Among::All), effort)
+            || self.leads_through_counting(path, effort)
     }
 
-    fn leads_through_counting(&self, folder: &SharePath, effort: &Effort) -> bool {
+    fn has(&self, path: &SharePath, among: (Among, Among), effort: &Effort) -> bool {
+        any_covers(self.paths(), path, effort)
+            || (!self.frames().is_empty()
+                && sorted_frames::covering(self.frames(), path.as_str(), among, effort).is_some())
+    }
+
+    pub(crate) fn leads_through_counting(&self, folder: &SharePath, effort: &Effort) -> bool {
         folder.is_root()
             || !inside(self.paths(), |path| path, folder, effort).is_empty()
             || !in_folder(self.frames(), folder.as_str(), effort).is_empty()

@@ -1,10 +1,29 @@
-//! Searches the frame ranges of a scope. They are sorted by folder, prefix, suffix, width and number,
-//! and those of one sequence do not touch.
+//! Searches the frame ranges of a scope. They are sorted by folder, prefix, suffix, width, kind and
+//! number, and those of one sequence do not touch.
 
 use std::cmp::Ordering;
 use std::iter::from_fn;
 
-use crate::{Effort, Frames};
+use crate::{Effort, FrameKind, Frames};
+
+/// Which ranges a search may find.
+#[derive(Clone, Copy)]
+pub enum Among {
+    All,
+    /// Those that cover a folder.
+    Folders,
+}
+
+impl Among {
+    /// Those that cover all that a range of `kind` does.
+    pub fn covering(kind: FrameKind) -> Self {
+        if kind.has_folders() { Self::Folders } else { Self::All }
+    }
+
+    fn has(self, range: &Frames) -> bool {
+        matches!(self, Self::All) || range.kind.has_folders()
+    }
+}
 
 /// The ranges of `folder` itself.
 pub fn in_folder<'a>(ranges: &'a [Frames], folder: &str, effort: &Effort) -> &'a [Frames] {
@@ -21,32 +40,45 @@ pub fn sequences<'a>(ranges: &'a [Frames], effort: &Effort) -> impl Iterator<Ite
     stretches(ranges, effort, Frames::same_sequence)
 }
 
-/// Whether `path`, or a folder on the way to it, is a frame.
-pub fn cover(ranges: &[Frames], path: &str, effort: &Effort) -> bool {
-    beginnings(ranges, |range| range.folder.as_str(), path, effort).any(|ranges| {
+/// A range that has `path` or a folder on the way to it. It is sought among `at` for the path itself, and
+/// among `above` for such a folder.
+pub fn covering<'a>(
+    ranges: &'a [Frames],
+    path: &str,
+    (at, above): (Among, Among),
+    effort: &Effort,
+) -> Option<&'a Frames> {
+    beginnings(ranges, |range| range.folder.as_str(), path, effort).find_map(|ranges| {
         let below = match ranges[0].folder.as_str().len() {
-            0 => Some(path),
-            end => path[end..].strip_prefix('/'),
+            0 => path,
+            end => path[end..].strip_prefix('/')?,
         };
-        below.is_some_and(|below| name(ranges, first_name(below), effort))
+        let (name, among) = below.split_once('/').map_or((below, at), |(name, _)| (name, above));
+        naming(ranges, name, among, effort)
     })
 }
 
-/// Whether `name` is a frame of `ranges`, which are of one folder.
-pub fn name(ranges: &[Frames], name: &str, effort: &Effort) -> bool {
-    beginnings(ranges, |range| &range.prefix, name, effort).any(|ranges| {
+/// The one of `ranges`, which are of one folder, that has the frame `name`.
+pub fn naming<'a>(
+    ranges: &'a [Frames],
+    name: &str,
+    among: Among,
+    effort: &Effort,
+) -> Option<&'a Frames> {
+    beginnings(ranges, |range| &range.prefix, name, effort).find_map(|ranges| {
         let rest = &name[ranges[0].prefix.len()..];
         let most = ranges.len().min(u8::MAX.into());
         let digits = rest.bytes().take(most).take_while(u8::is_ascii_digit).count();
         effort.add(digits, name.len());
         if digits == ranges.len() {
-            return ranges.iter().any(|range| range.number_of(name).is_some());
+            return ranges.iter().find(|it| among.has(it) && it.number_of(name).is_some());
         }
         let numbers = rest.bytes().take(digits).scan(0u32, |number, digit| {
             *number = number.checked_mul(10)?.checked_add((digit - b'0').into())?;
             Some(*number)
         });
-        numbers.zip(1..).any(|(number, end)| has_number(ranges, number, rest.split_at(end), effort))
+        let with = |(number, end)| with_number(ranges, number, rest.split_at(end), among, effort);
+        numbers.zip(1..).find_map(with)
     })
 }
 
@@ -66,33 +98,36 @@ pub fn beside<'a>(
     near.flat_map(|ranges| sequences(ranges, effort))
 }
 
-/// Whether one of `ranges` holds all of `range`. Only the last that starts in time can.
-pub fn surround(ranges: &[Frames], range: &Frames, effort: &Effort) -> bool {
-    let latest = Frames { last: u32::MAX, ..range.clone() };
-    let (before, _) = effort.split(ranges, range.text_bytes(), |own| *own <= latest);
-    before.last().is_some_and(|own| own.same_sequence(range) && range.last <= own.last)
+/// Whether one of `ranges`, which are of those `kinds`, covers all of `range`. Of each kind, only the last
+/// that starts in time can.
+pub fn surround(ranges: &[Frames], kinds: &[FrameKind], range: &Frames, effort: &Effort) -> bool {
+    let has_all_as = |kind| {
+        let latest = Frames { kind, last: u32::MAX, ..range.clone() };
+        let (before, _) = effort.split(ranges, range.text_bytes(), |own| *own <= latest);
+        before.last().is_some_and(|own| own.same_sequence(&latest) && range.last <= own.last)
+    };
+    kinds.iter().any(|kind| (kind.has_folders() || !range.kind.has_folders()) && has_all_as(*kind))
 }
 
-pub fn first_name(path: &str) -> &str {
-    path.split_once('/').map_or(path, |(name, _)| name)
-}
-
-/// Whether ranges with one prefix have the frame that goes on with `digits` and `suffix`.
-fn has_number(
-    ranges: &[Frames],
+/// The one of `ranges`, which have one prefix, with the frame that goes on with `digits` and `suffix`.
+fn with_number<'a>(
+    ranges: &'a [Frames],
     number: u32,
     (digits, suffix): (&str, &str),
+    among: Among,
     effort: &Effort,
-) -> bool {
+) -> Option<&'a Frames> {
     let is_padded = digits.len() > 1 && digits.starts_with('0');
     let (least, most) = (if is_padded { digits.len() } else { 0 }, digits.len());
     let ranges = effort.find(ranges, suffix.len(), |range| {
         let width = usize::from(range.width);
         order(range.suffix.as_bytes(), suffix.as_bytes()).then(width.cmp(&width.clamp(least, most)))
     });
-    stretches(ranges, effort, |one, other| one.width == other.width).any(|ranges| {
+    let is_alike =
+        |one: &Frames, other: &Frames| (one.width, one.kind) == (other.width, other.kind);
+    stretches(ranges, effort, is_alike).find_map(|ranges| {
         let (_, later) = effort.split(ranges, 0, |range| range.last < number);
-        later.first().is_some_and(|range| range.first <= number)
+        later.first().filter(|range| range.first <= number && among.has(range))
     })
 }
 
@@ -120,7 +155,7 @@ fn stretches<'a>(
 fn beginnings<'a>(
     mut ranges: &'a [Frames],
     key: impl Fn(&Frames) -> &str,
-    text: &'a str,
+    text: &str,
     effort: &Effort,
 ) -> impl Iterator<Item = &'a [Frames]> {
     let mut text = text.as_bytes();
@@ -133,7 +168,7 @@ fn beginnings<'a>(
                 let found;
                 (ranges, found) =
                     effort.split(ranges, last.len(), |it| order(key(it).as_bytes(), last).is_lt());
-                text = last;
+                text = &text[..last.len()];
                 return Some(found);
             }
             text = &text[..common_bytes(text, last)];

@@ -18,11 +18,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use ahead::Ahead;
 use appointments::{Activity, Appointments, Duty};
 use countdown_client::Client;
-use countdown_content::{Fetching, Need, PieceCache, Source, Unserved, Wait};
+use countdown_content::{
+    Fetching, Listing, Need, PieceCache, Source, Unserved, Wait, read_own_page,
+};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::Held;
-use countdown_model::{CapId, Refusal, ShareId};
+use countdown_model::{CapId, Refusal, Scope, ShareId, SharePath};
 use fetches::Fetches;
 use mirror::Mirror;
 use miss::{MIRRORS_WAIT_LIMIT, MissedRead, WAIT_LIMIT};
@@ -116,6 +118,20 @@ impl OnDemand {
     }
 }
 
+/// What a holder of `scope` is told of a refusal that the mirror got under its own, wider right.
+fn within(scope: &Scope, refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::IsFolder(path, _) if !scope.covers_all(&path) => Refusal::no_frame(&path),
+        other => other,
+    }
+}
+
+/// Whether `page`, a listing of `path`, is that of a file or a link.
+fn is_a_leaf(path: &SharePath, page: &[u8]) -> bool {
+    let listing = read_own_page(&Scope::everything(), path, 0, page).map(|it| it.listing);
+    matches!(listing, Some(Listing::File(_) | Listing::Link(_)))
+}
+
 impl Source for OnDemand {
     fn answer(
         &self,
@@ -126,7 +142,13 @@ impl Source for OnDemand {
     ) -> Result<(), Unserved> {
         let Mirror { own, appointments, fetches, answered, .. } = &*self.0;
         // The cache has only proofs that hide nothing at or below their path.
-        let Some(path) = operation.path().filter(|path| terms.scope.covers(path)) else {
+        let scope = &terms.scope;
+        let is_listing = matches!(operation, Operation::List { .. });
+        let is_cached = |path: &&_| {
+            scope.covers(path)
+                && !(is_listing && scope.leads_through(path) && !scope.covers_all(path))
+        };
+        let Some(path) = operation.path().filter(is_cached) else {
             return own.answer(terms, operation, wait, out);
         };
         let (are_known, duty) = (appointments.are_known(), appointments.duty(terms.share, path));
@@ -143,7 +165,15 @@ impl Source for OnDemand {
                 answered => return answered,
             }
         }
-        fetches.answer((terms.share, terms.root), operation, wait, out)?;
+        let start = out.len();
+        fetches.answer((terms.share, terms.root), operation, wait, out).map_err(|it| match it {
+            Unserved::Refused(refusal) => within(scope, refusal).into(),
+            other => other,
+        })?;
+        if is_listing && !scope.covers_all(path) && !is_a_leaf(path, &out[start..]) {
+            out.truncate(start);
+            return Err(Refusal::no_frame(path).into());
+        }
         answered.fetch_add(1, Relaxed);
         appointments.with_activity(terms.share, |it| it.answered.fetch_add(1, Relaxed));
         Ok(())
@@ -158,8 +188,11 @@ impl Source for OnDemand {
             });
         }
         mirror.misses.fetch_add(1, Relaxed);
+        let scope = terms.scope.clone();
         let read = MissedRead { mirror, cap, terms, operation, need };
-        Box::pin(async { Ok(read.wait().await?.map(|miss| miss as _)) })
+        Box::pin(async move {
+            Ok(read.wait().await.map_err(|it| within(&scope, it))?.map(|miss| miss as _))
+        })
     }
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {

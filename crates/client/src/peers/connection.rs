@@ -258,6 +258,7 @@ pub fn escaped(mut refusal: Refusal) -> Refusal {
     if let Refusal::BadInput(text)
     | Refusal::NoSuchName(text)
     | Refusal::Denied(text)
+    | Refusal::Unheld(text)
     | Refusal::Unavailable(text) = &mut refusal
     {
         // Backslashes stay as they are, so that text that was escaped is not escaped twice.

@@ -142,7 +142,7 @@ impl Table {
             let Mirror { scope, role, endpoint, .. } = &mirrors[position];
             let is_below =
                 || *role != Role::OnDemand && (!is_revealed || scope.leads_through(path));
-            let tier = if is_revealed && scope.covers(path) {
+            let tier = if is_revealed && (scope.covers(path) || scope.frame_above(path).is_some()) {
                 COVERING
             } else {
                 is_below().then_some(BELOW)?

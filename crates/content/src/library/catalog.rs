@@ -127,9 +127,8 @@ impl Catalog {
 
     /// Whether a holder of `scope` gets all of the version, with its links and empty folders.
     pub fn is_within(&self, scope: &Scope) -> Result<bool, LibraryError> {
-        let is_shown = |(path, kind): (&SharePath, &Kind)| {
-            crate::tree::shows(scope, path, matches!(kind, Kind::Folder(_)))
-        };
+        let is_shown =
+            |(path, kind): (&SharePath, &Kind)| scope.shows(path, matches!(kind, Kind::Folder(_)));
         Ok(self.entries(&Scope::everything())?.iter().all(is_shown))
     }
 

@@ -61,7 +61,7 @@ fn frame_ranges_are_routed_and_clipped() {
     let mut world = quiet_world();
     world.add_peer("early", scope(&["s/p.%04d.exr@990-1010"]));
     world.add_peer("late", scope(&["s/p.%d.exr@900-1100"]));
-    let frames = |range: &str| scope(&[&format!("s/p.%04d.exr@{range}")]);
+    let frames = |range: &str| granted_scope(&[&format!("s/p.%04d.exr@{range}")]);
     let issue = Issue { scope: Some(frames("995-1020")), ..issue(&["ann"], 1) };
     let cap = world.issued("owner", grant(issue))[0];
     let both = [("late", frames("1000-1020")), ("early", frames("995-1010"))];
@@ -173,7 +173,8 @@ fn mirrors_are_clipped_alike_whether_few_items_or_many_meet_the_scope() {
         (0..others).for_each(|n| world.add_peer(&format!("m{n}"), scope(&[&format!("z/{n}")])));
         let wanted = Some(scope(&["a/x", "b/1", "b/p.%d@1-9", "z"]));
         let cap = world.issued("owner", grant(Issue { scope: wanted, ..issue(&["ann"], 1) }))[0];
-        let expected = [("both", scope(&["a/x", "b/1"])), ("one", scope(&["a/x/1", "b/p.%d@5-9"]))];
+        let expected =
+            [("both", scope(&["a/x", "b/1"])), ("one", granted_scope(&["a/x/1", "b/p.%d@5-9"]))];
         assert_eq!(named(&routes(&world, cap, "a/x")), expected);
     }
 }

@@ -48,6 +48,11 @@ pub fn scope(items: &[&str]) -> Scope {
     Scope::parse(items).unwrap()
 }
 
+/// As a capability has it.
+pub fn granted_scope(items: &[&str]) -> Scope {
+    scope(items).stated_as(countdown_model::FrameKind::Files).unwrap()
+}
+
 pub fn place(machine: u8, boot: u8, lock: u8) -> RunLocation {
     // No two machines share a boot.
     let boot = Hash(std::array::from_fn(|at| [machine, boot][at % 2]));

@@ -202,7 +202,7 @@ fn access_and_routes_find_the_same_file_under_another_pattern_and_nothing_else()
     let routes = world.ledger.route_table(key("ann"), granted).unwrap();
     let routes = routes.routes(&Default::default(), Breadth::Usual).mirrors;
     let mirror = routes.iter().find(|it| it.name == name("p0")).unwrap();
-    assert_eq!(mirror.scope, scope(&["s.%04d.0001.tx@1001"]));
+    assert_eq!(mirror.scope, crate::world::granted_scope(&["s.%04d.0001.tx@1001"]));
 }
 
 #[test]
