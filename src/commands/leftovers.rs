@@ -130,6 +130,11 @@ pub fn describe_top_up(by: &Name, top_up: &TopUpView) -> String {
     };
     let added = [(reads, "read"), (leaves.into(), "leaf")].into_iter().filter(|it| it.0 > 0);
     let added = Vec::from_iter(added.map(|(count, noun)| counted(count, noun)));
+    if added.is_empty() && revoked {
+        return format!(
+            "{by} may have added to {id} of {holder} before an upgrade, so it is revoked"
+        );
+    }
     format!("{by} added {} to {id} of {holder}, and {fate}", added.join(" and "))
 }
 

@@ -42,6 +42,11 @@ impl Ledger {
         }
     }
 
+    /// Whether any row may have been pushed out.
+    pub(crate) fn has_lost_rows(&self) -> bool {
+        self.audit.next_row() > RECENT_ROWS
+    }
+
     /// Keeps the last figures of a capability whose record is going away, and judges its old rows.
     pub(crate) fn close_rows(&mut self, id: CapId, cap: &Cap) {
         let (issue, used) = (cap.audit_row, cap.may_have_served());

@@ -71,6 +71,7 @@ impl Ledger {
                     self.end_mirrors_given_by(call, share, device, &mut lapsed);
                 }
             }
+            self.pass_on_charges(share, Some(call.by));
             // So that a repeat tells what is still out.
             let debtors = removed.iter().flat_map(|device| self.debtors_of(*device));
             lapsed.lowered.extend(debtors.filter(|slot| self.caps[*slot].share == share));

@@ -59,6 +59,7 @@ impl Ledger {
             let tie = if is_pinned { Tie::Pinned } else { Tie::Follows };
             cap.holder == device || kept.ended().contains(&tie)
         };
+        self.doubt_unrecorded_top_ups(device, share);
         let mut looked_at = self.take_back_top_ups(call, (device, Some(share)), ends, lapsed);
         if let Some(team) = team {
             looked_at += self.end_ownership_in_team(call, (share, team), device, is_owner, lapsed);
@@ -122,7 +123,8 @@ impl Ledger {
             cap.share == share
                 && (cap.follows()
                     || self.issuers.of(*it).is_some_and(is_its)
-                    || topped_up.contains(it))
+                    || topped_up.contains(it)
+                    || self.may_hide_top_up(*it, device))
         }))
     }
 
@@ -176,7 +178,7 @@ impl Ledger {
     }
 
     /// The row at which `slot` was issued, before any renewal. 0 if that is forgotten.
-    fn first_issue(&self, slot: Slot) -> u64 {
+    pub(crate) fn first_issue(&self, slot: Slot) -> u64 {
         self.link(self.renewals.place(self.caps.id(slot)).0).map_or(0, |first| first.issue)
     }
 

@@ -1,18 +1,19 @@
 //! What each device has made, held to limits so that no one member can fill the grantors' memory.
 //!
 //! A share, its capabilities and its appointments count against its *payer*. That is the device that
-//! published its newest version, until that is no owner and another one grants the share. So nobody can be
-//! given a burden that it did not ask for. A holder can use up only as many of the payer's capabilities
-//! as its limit on leaves allows.
+//! published its newest version. Once that is no owner, the share passes to a device that has asked for
+//! it and has room: the one that removed it, or an owner that grants the share. A holder can use up only
+//! as many of the payer's capabilities as its limit on leaves allows.
 
 use countdown_catalogue::devices::Owned;
+use countdown_catalogue::roles::Tie;
 use countdown_catalogue::scopes::weight;
 use countdown_model::limits::{
     APPOINTED_BYTES, CAPABILITIES_OWNED, COPIES_PAST_QUOTA, COUNT, DRAWS_PAST_QUOTA,
     LOOKUPS_PAST_QUOTA, MEMBER_CAPABILITIES, OPEN_COPIES, SHARES_OWNED,
 };
 use countdown_model::{Refusal, Scope, ShareId};
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::state::Ledger;
 
@@ -76,6 +77,35 @@ impl Ledger {
         self.require_room_to_pay(share, by)?;
         self.set_payer(share, by);
         grant(self).inspect_err(|_| self.set_payer(share, last))
+    }
+
+    /// If the payer of `share` is no owner, charges the `remover` instead, or else an owner that has
+    /// granted the share to others. The first that has room pays.
+    pub(crate) fn pass_on_charges(&mut self, share: ShareId, remover: Option<DeviceRef>) {
+        let last = self.payer(share);
+        if self.shares[share].is_owner(last) || self.replays_format8() {
+            return;
+        }
+        let has_granted = |owner: &DeviceRef| {
+            [Tie::Pinned, Tie::Follows]
+                .iter()
+                .any(|tie| self.tied_grants.0.contains_key(&(*owner, share, *tie)))
+        };
+        let granters = self.shares[share].owners.iter().copied().filter(has_granted);
+        let mut willing = remover.into_iter().chain(granters);
+        let next = willing.find(|it| *it != last && self.require_room_to_pay(share, *it).is_ok());
+        if let Some(next) = next {
+            self.set_payer(share, next);
+        }
+    }
+
+    /// A device that still pays for a share that it has left can make room by revoking its own grants.
+    pub(crate) fn may_revoke_for_room(&self, by: DeviceRef, grant: Slot) -> bool {
+        let is_full = || self.devices.owned[by].capabilities >= self.capability_quota(by) as u64;
+        !self.replays_format8()
+            && self.issuers.of(grant) == Some(by)
+            && self.payer(self.caps[grant].share) == by
+            && (self.caps.is_revoked(grant) || is_full())
     }
 
     fn require_room_to_pay(&self, share: ShareId, to: DeviceRef) -> Result<(), Refusal> {
@@ -147,6 +177,10 @@ impl Ledger {
             if !self.replays_format4() {
                 fault += &format!(", or ask for a higher `countdown limit {name} --capabilities`");
             }
+            if !self.replays_format8() && self.pays_for_a_left_share(payer) {
+                fault += ". It still pays for a share that it has left: it may revoke its own grants \
+                          of that, and another owner's next grant takes the rest over";
+            }
             fault
         })
     }
@@ -173,12 +207,18 @@ impl Ledger {
         })
     }
 
-    /// What counts against the payer's `quota` once `share` has `more` capabilities. It cannot revoke those
-    /// of shares that it no longer owns, so up to one quota of them is not held against its others.
+    fn pays_for_a_left_share(&self, payer: DeviceRef) -> bool {
+        let own = self.shares.owned_by(payer, 0).filter(|it| self.payer(*it) == payer);
+        (own.count() as u64) < self.devices.owned[payer].shares
+    }
+
+    /// What counts against the payer's `quota` once `share` has `more` capabilities. Formats 6 to 8 did not
+    /// hold up to one quota of the shares that it had left against its others.
     fn charged_for(&self, share: ShareId, more: usize, quota: usize) -> u64 {
         let (payer, in_force) = (self.payer(share), &self.caps.derived.in_force);
         let all = self.devices.owned[payer].capabilities + more as u64;
-        if all <= quota as u64 || !self.shares[share].is_owner(payer) || self.replays_format5() {
+        let has_allowance = self.replays_format8() && !self.replays_format5();
+        if all <= quota as u64 || !has_allowance || !self.shares[share].is_owner(payer) {
             return all;
         }
         let own = self.shares.owned_by(payer, 0).filter(|it| self.payer(*it) == payer);

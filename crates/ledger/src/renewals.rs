@@ -22,7 +22,9 @@ impl Ledger {
         let chain = self.renewals.onward(first).take(known);
         let mut slots = Vec::from_iter(chain.filter_map(|id| self.caps.slot(id).ok()));
         // All have the same holder, parent and share.
-        if slots.first().is_some_and(|slot| !self.may_revoke(by, *slot)) {
+        let may_revoke =
+            |slot: &Slot| self.may_revoke(by, *slot) || self.may_revoke_for_room(by, *slot);
+        if !slots.last().is_none_or(may_revoke) {
             return Err(Refusal::NotYours);
         }
         if let Some((pools, member)) = self.later_pools_of(id) {

@@ -206,6 +206,46 @@ impl Ledger {
         }
     }
 
+    /// Such a top-up is lost if its row had left the trail. The row of its giver's grant went first.
+    pub(crate) fn index_unrecorded_top_ups(&mut self) {
+        let has_left =
+            |row| self.audit.row(row).is_none() || self.audit.pending.contains(&(row, row));
+        let is_suspect = |(slot, cap): &(Slot, &Cap)| {
+            let grant = self.caps.lineage(*slot).last().unwrap_or(*slot);
+            let is_its = |issuer| self.issuers.answering_for(issuer) == cap.holder;
+            grant != *slot
+                && self.drawn_from(*slot).is_none()
+                && (self.teams.is_team(cap.holder) || self.issuers.of(grant).is_some_and(is_its))
+                && has_left(self.first_issue(grant))
+        };
+        if self.has_lost_rows() {
+            let suspects = self.caps.records().filter(is_suspect);
+            self.unrecorded_top_ups =
+                suspects.map(|(slot, _)| self.renewals.place(self.caps.id(slot)).0).collect();
+        }
+    }
+
+    /// Whether `device` may have added to `slot` what nothing records.
+    pub(crate) fn may_hide_top_up(&self, slot: Slot, device: DeviceRef) -> bool {
+        let issuer = || self.issuers.of(self.caps.lineage(slot).last()?);
+        !self.unrecorded_top_ups.is_empty()
+            && !self.replays_format8()
+            && self.unrecorded_top_ups.contains(&self.renewals.place(self.caps.id(slot)).0)
+            && issuer().is_some_and(|it| self.issuers.answering_for(it) == device)
+    }
+
+    /// The amount is not known, so each such capability of `device` must be revoked.
+    pub(crate) fn doubt_unrecorded_top_ups(&mut self, device: DeviceRef, share: ShareId) {
+        let is_doubted = |slot: &Slot| {
+            self.caps[*slot].share == share
+                && self.may_hide_top_up(*slot, device)
+                && self.is_live_or_renewing(*slot)
+        };
+        for slot in Vec::from_iter(self.caps.held_by(device, 0).filter(is_doubted)) {
+            self.top_ups.entry(device, share, slot).has_revoked = true;
+        }
+    }
+
     /// Who added how many, and to which capability as it stands now.
     fn additions_in_trail(&self, action: AuditAction) -> Vec<(DeviceRef, Slot, u64)> {
         let rows = self.audit.rows_from(0).filter(|(_, row)| row.action == action);

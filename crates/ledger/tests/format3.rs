@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "56937d1e73b578505495a6bcb117ed72ec449f906fb2039cc38eeea790fa7f84",
+        "790c93497ee26bd87ffbd8cdcf33eaf7f667840ab32beaf920ee34458f534f5c",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -131,6 +131,8 @@ ledger_of_parts! {
     36 => tied_grants: TiedGrants,
     34 => renewals: Renewals,
     41 => top_ups: TopUps,
+    /// By their first ids, the capabilities that may have a top-up of release 0.6 that nothing records.
+    120 => unrecorded_top_ups: OrdSet<countdown_model::CapId>,
     48 => added_leaves: AddedLeaves,
     42 => debts: Debts,
     /// The counts that were topped up while they had their present debts.

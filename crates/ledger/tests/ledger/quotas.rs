@@ -144,35 +144,81 @@ fn a_share_that_its_publisher_no_longer_owns_cannot_use_up_the_quota_of_its_othe
     };
     ["own", "third", "fourth"].iter().for_each(|share| _ = world.ok("owner", publish(share)));
     hand_over(&mut world, "reel");
-    let charged = |world: &World, device| match world.query("admin", Query::Limits(name(device))) {
-        Ok(Answer::Limits(limits)) => limits.capabilities_in_use,
-        other => panic!("{other:?}"),
-    };
     assert!(world.ask("ann", grant(issue(&["nobody"], 1))).is_err());
     assert_eq!(granted(&mut world, "ann", "reel"), 9);
     assert_eq!(granted(&mut world, "owner", "own"), 3);
     assert_eq!(["owner", "ann"].map(|device| charged(&world, device)), [3, 9]);
-    // Shares that nobody has taken over make room for one quota, and no more.
     hand_over(&mut world, "own");
-    assert_eq!(granted(&mut world, "owner", "third"), 3);
-    hand_over(&mut world, "third");
-    assert_eq!(granted(&mut world, "owner", "fourth"), 0);
+    assert_eq!(granted(&mut world, "owner", "third"), 0, "it has a quota for each share");
+    assert_eq!(granted(&mut world, "ann", "own"), 9);
+    assert_eq!(granted(&mut world, "owner", "fourth"), 3);
 }
 
-#[test]
-fn delegations_under_a_share_that_its_publisher_left_do_not_use_up_its_quota() {
+/// `owner` has a quota of three, and a second share. `ann` owns `reel` too.
+fn two_owners() -> World {
     let mut world = World::new();
     let (device, capabilities) = (name("owner"), Some(3));
     world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
     world.ok("owner", publish("own"));
+    world.ok(
+        "owner",
+        Command::ChangeOwners { share: name("reel"), add: vec![name("ann")], remove: vec![] },
+    );
+    world
+}
+
+fn remove_publisher() -> Command {
+    Command::ChangeOwners { share: name("reel"), add: vec![], remove: vec![name("owner")] }
+}
+
+fn grant_own() -> Command {
+    Command::Grant { share: name("own"), issue: issue(&["bob"], 1), for_mirror: false }
+}
+
+fn accepted(world: &mut World, by: &'static str, command: Command) -> usize {
+    (0..9).take_while(|_| world.ask(by, command.clone()).is_ok()).count()
+}
+
+fn charged(world: &World, device: &str) -> u64 {
+    match world.query("admin", Query::Limits(name(device))) {
+        Ok(Answer::Limits(limits)) => limits.capabilities_in_use,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_left_share_passes_to_the_remover_or_to_an_owner_that_has_granted_it_if_that_has_room() {
+    for (granter, remover, anns_quota, charges) in [
+        ("ann", "ann", 9, [3, 3, 0]),
+        ("owner", "ann", 9, [3, 3, 0]),
+        ("ann", "owner", 9, [3, 3, 0]),
+        ("owner", "admin", 9, [3, 0, 3]),
+        ("owner", "owner", 9, [3, 0, 0]),
+        ("owner", "ann", 2, [3, 0, 0]),
+    ] {
+        let mut world = two_owners();
+        let (device, capabilities) = (name("ann"), Some(anns_quota));
+        world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
+        assert_eq!(accepted(&mut world, granter, grant(issue(&["bob"], 1))), 3);
+        world.ok(remover, remove_publisher());
+        accepted(&mut world, "owner", grant_own());
+        assert_eq!(["owner", "ann", "admin"].map(|it| charged(&world, it)), charges, "{remover}");
+    }
+}
+
+#[test]
+fn a_publisher_that_still_pays_for_a_share_that_it_left_can_make_room() {
+    let mut world = two_owners();
     let parent = world.grant("bob", 9);
-    let (share, add, remove) = (name("reel"), vec![name("ann")], vec![name("owner")]);
-    world.ok("owner", Command::ChangeOwners { share, add, remove });
-    let mut accepted = |by, command: Command| {
-        (0..9).take_while(|_| world.ask(by, command.clone()).is_ok()).count()
-    };
+    world.ok("owner", remove_publisher());
+    assert_eq!(world.ask("owner", Command::Revoke { cap: parent }), Err(Refusal::NotYours));
     let delegation = Command::Delegate { parent, issue: issue(&["cy"], 1), pooled: true };
-    assert_eq!(accepted("bob", delegation), 2);
-    let own = Command::Grant { share: name("own"), issue: issue(&["bob"], 1), for_mirror: false };
-    assert_eq!(accepted("owner", own), 3);
+    assert_eq!(accepted(&mut world, "bob", delegation), 2);
+    assert_names_limit(world.ask("owner", grant_own()), "a share that it has left");
+    assert_eq!(
+        world.ask("owner", Command::TopUp { cap: parent, reads: 1 }),
+        Err(Refusal::NotYours)
+    );
+    (0..2).for_each(|_| _ = world.ok("owner", Command::Revoke { cap: parent }));
+    assert_eq!(accepted(&mut world, "owner", grant_own()), 3);
 }

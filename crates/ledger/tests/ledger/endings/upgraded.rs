@@ -111,3 +111,39 @@ fn a_former_owner_loses_what_it_added_under_its_own_grant_in_release_0_6_and_no_
     world.ok("admin", remove_owner("ann", false));
     assert_eq!(left(&world), [(11, 1), (11, 1), (111, 6), (11, 1)]);
 }
+
+#[test]
+fn so_it_does_if_the_row_of_its_top_up_has_left_the_audit_trail() {
+    let mut history = ["ann", "bob", "cy"].map(join).concat();
+    let start = [publish(1), change_owners(&["ann"], &[]), add_team("crew", None)];
+    history.extend(start.into_iter().chain(["ann", "bob"].map(add_member)).map(|it| ("admin", it)));
+    let mut issued = |by, command| {
+        history.push((by, command));
+        let Some(Done::Issued(ids)) = under_format(7, &history).1.pop() else { panic!() };
+        ids[0]
+    };
+    let [own, others] = ["ann", "admin"]
+        .map(|by| issued(by, grant(Issue { leaves: Some(99), ..issue(&["cy"], 1000) })));
+    let to = |holder| issue(&[holder], 1);
+    let children = [(own, to("ann")), (own, to("bob")), (others, to("ann")), (own, to_crew(1, 1))]
+        .map(|(parent, issue)| issued("cy", Command::Delegate { parent, issue, pooled: false }));
+    let [its, bobs, granted_by_another, pool] = children;
+    history.extend([its, pool].map(|cap| ("ann", Command::TopUp { cap, reads: 100 })));
+    let (mut ledger, _) = under_format(7, &history);
+    // The device that has made the most rows loses its oldest, and the trail keeps two million.
+    let flood = Command::TopUp { cap: own, reads: 1 };
+    (100..2_000_100).for_each(|at| _ = apply(&mut ledger, at, "ann", flood.clone()));
+
+    ledger.begin_epoch(3_000_000);
+    let mut position = 3_000_000;
+    let mut is_done = |by, command| {
+        let id = RequestId { floor: position, nonce: position };
+        position += 1;
+        ledger.command(&Request { position, at_unix_ms: 0, by: key(by), id, command }).is_ok()
+    };
+    assert!(is_done("admin", remove_owner("ann", false)));
+    let is_live =
+        [its, bobs, granted_by_another].map(|cap| is_done("cy", Command::TopUp { cap, reads: 1 }));
+    assert_eq!(is_live, [false, true, true]);
+    assert_eq!(["ann", "bob"].map(|by| is_done(by, draw(pool))), [false, true]);
+}
