@@ -5,8 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt, RequestName};
+use countdown_model::oversight::Reader;
 use countdown_model::query::Reach;
-use countdown_model::{CapId, Name, Refusal};
+use countdown_model::{CapId, Hash, Name, Refusal, Scope};
 use serde_json::{Value, json};
 
 use super::spelling::{Doubt, Lookup, check_spaces, in_parts, widest};
@@ -124,8 +125,11 @@ impl Revoke {
             receipt.revoked += client.revoke_pinned(share, root, &target).await?;
             parts.push(target);
         }
+        let doubted = revoke_unlisted(context, client, share, &lookup.unlisted).await?;
+        receipt.revoked += doubted;
+        parts.extend((doubted > 0).then(Scope::everything));
         let revoked = Revoked::ShareInParts(share.clone(), in_parts(&parts).await?);
-        if !lookup.earlier_targets.is_empty() {
+        if !lookup.earlier_targets.is_empty() || doubted > 0 {
             receipt = Receipt {
                 revoked: receipt.revoked,
                 ..client.fence(&revoked, Duration::ZERO).await?
@@ -144,6 +148,29 @@ impl Revoke {
             _ => Ok(()),
         }
     }
+}
+
+/// Revokes and names all that pins one of the versions `roots`, where a link may lead anywhere. None of it
+/// can be read just now. Returns how many capabilities that ended.
+async fn revoke_unlisted(
+    context: &Context,
+    client: &Client,
+    share: &Name,
+    roots: &[Hash],
+) -> Result<u64, Refusal> {
+    if roots.is_empty() {
+        return Ok(0);
+    }
+    let mut pinning =
+        client.access(share.clone(), Scope::everything(), usize::MAX).await?.capabilities;
+    pinning.retain(|it| it.keeps.is_some_and(|root| roots.contains(&root)));
+    let revoked = client.revoke_listed(share, &pinning).await?;
+    for Reader { id, holder, .. } in pinning {
+        context.out.note(format_args!(
+            "this includes {id} of {holder}: no peer holds its version, where that path may be a link"
+        ));
+    }
+    Ok(revoked)
 }
 
 /// Revokes the grants and delegations whose commands failed or were killed. If the grantors do not

@@ -30,6 +30,8 @@ pub struct Lookup {
     pub targets: Vec<Scope>,
     /// Where else they led in earlier versions. That concerns only the capabilities that pin those.
     pub earlier_targets: Vec<(Hash, Scope)>,
+    /// The pinned versions that no appointed peer can list. A dismissed mirror may bring one back.
+    pub unlisted: Vec<Hash>,
     /// The items that are neither found nor known to be spelled right.
     missing: Vec<Scope>,
     /// Why the search stopped early.
@@ -44,6 +46,12 @@ struct Pinned {
     share: ShareView,
     versions: Vec<KeptVersion>,
     typed: Scope,
+}
+
+/// How far peers could look paths up in a version.
+enum Listed {
+    Fully,
+    Not,
 }
 
 /// A path that could not be looked up.
@@ -125,19 +133,32 @@ impl Lookup {
         let mirrored = joined(partial.chain([&typed])).ok().filter(|it| *it != typed);
         let parts = Vec::from_iter(mirrored.into_iter().chain([typed.clone()]));
         let (earlier, library) = (earlier_versions(client, share).await?, context.library()?);
-        let is_held =
-            |it: &&KeptVersion| it.mirrors > 0 || library.catalog(share.id, it.root).is_ok();
-        let held = earlier.iter().filter(is_held).map(|it| it.root);
-        let roots = [share.newest.root].into_iter().chain(held);
-        for root in Vec::from_iter(roots.take(VERSIONS_SEARCHED)) {
-            let look = async |contents: &Contents| self.look_in(contents).await;
-            with_contents(context, client, share, root, &parts, look).await?;
-            // A path that a grant names was spelled right, even if it has since been deleted.
-            self.missing.retain(|item| unnamed.contains(item));
+        let may_be_held = |it: &&KeptVersion| {
+            it.mirrors > 0 || it.has_holders || library.catalog(share.id, it.root).is_ok()
+        };
+        let look = async |contents: &Contents| self.look_in(contents).await;
+        with_contents(context, client, share, share.newest.root, &parts, look).await?;
+        // A path that is gone may have been a link, so it is sought even if a grant names it.
+        for version in earlier.iter().filter(may_be_held).take(VERSIONS_SEARCHED - 1) {
             if self.missing.is_empty() {
                 break;
             }
+            let look = async |contents: &Contents| self.look_in(contents).await;
+            let Err(why) = with_contents(context, client, share, version.root, &parts, look).await
+            else {
+                continue;
+            };
+            let is_gone = match why.downcast_ref() {
+                Some(Refusal::NotHere | Refusal::Replaced(_)) => version.mirrors == 0,
+                Some(Refusal::Unheld(_)) => !self.missing.iter().any(|it| unnamed.contains(it)),
+                _ => false,
+            };
+            if !is_gone {
+                return Err(why);
+            }
         }
+        // A path that a grant names was spelled right, even if no version has it.
+        self.missing.retain(|item| unnamed.contains(item));
         let versions = earlier.into_iter().filter(|it| it.has_holders).collect();
         self.pinned = Some(Pinned { share: share.clone(), versions, typed });
         Ok(())
@@ -175,7 +196,8 @@ impl Lookup {
                 let parts = in_parts(&targets).await?;
                 self.earlier_targets.extend(parts.into_iter().map(|it| (root, it)));
             }
-            result = followed.and(result);
+            self.unlisted.extend(matches!(followed, Ok(Listed::Not)).then_some(root));
+            result = followed.map(drop).and(result);
         }
         result
     }
@@ -194,14 +216,14 @@ impl Lookup {
         if let Contents::Listed(capability) = contents {
             let seen = capability.terms().await?.scope;
             if let Some(path) = self.targets[known..].iter().find_map(|it| seen.first_outside(it)) {
-                return Err(Refusal::Unavailable(format!(
+                return Err(Refusal::Unheld(format!(
                     "it leads to `{}`, which no peer holds, and which may be a link too",
                     escape(&path)
                 )));
             }
             for folder in Vec::from_iter(missing.iter().flat_map(folders_of)) {
                 if !seen.covers(&folder) && !has_any_below(contents, &seen, &folder).await? {
-                    return Err(Refusal::Unavailable(format!(
+                    return Err(Refusal::Unheld(format!(
                         "no peer holds all of `{}`, which may be a link",
                         escape(folder.as_str())
                     )));
@@ -240,7 +262,7 @@ async fn add_targets(
     version: &KeptVersion,
     typed: &Scope,
     targets: &mut Vec<Scope>,
-) -> Result<(), Refusal> {
+) -> Result<Listed, Refusal> {
     let mut unanswered = None;
     for item in typed.apart() {
         match (link_targets::of(contents, &item).await, contents) {
@@ -254,9 +276,9 @@ async fn add_targets(
             (found, _) => targets.extend(found?),
         }
     }
-    let Some(capability) = unanswered else { return Ok(()) };
+    let Some(capability) = unanswered else { return Ok(Listed::Fully) };
     match capability.why_not_here().await {
-        Refusal::NotHere if version.mirrors == 0 => Ok(()),
+        Refusal::NotHere if version.mirrors == 0 => Ok(Listed::Not),
         Refusal::NotHere => Err(Refusal::Unavailable(format!(
             "no peer can look up all of those paths in the pinned version {}; revoke the capabilities \
              that have it as `keeps` in `countdown access SHARE --json`",

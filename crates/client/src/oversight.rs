@@ -51,7 +51,8 @@ impl Client {
         self.revoke_listed(share, &found).await
     }
 
-    async fn revoke_listed(&self, share: &Name, all: &[Reader]) -> Result<u64, Refusal> {
+    /// Revokes these capabilities of `share`, and gives how many that ended.
+    pub async fn revoke_listed(&self, share: &Name, all: &[Reader]) -> Result<u64, Refusal> {
         let mut revoked = 0;
         for some in all.chunks(GRANTS_PER_CALL) {
             let (share, only) = (share.clone(), Some(some.iter().map(|it| it.id).collect()));

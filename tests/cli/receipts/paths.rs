@@ -149,6 +149,35 @@ fn a_grant_of_a_version_that_is_lost_for_good_fails_no_revocation_by_path() {
     new.ok("revoke --share reel --path b");
 }
 
+#[test]
+fn a_dismissed_mirror_that_returns_serves_no_target_of_a_revoked_link() {
+    let (cluster, cap) = pinned_on_a_partial_mirror(".");
+    let admin = cluster.admin();
+    let bystander = admin.ok("grant reel --to agent-1 --reads 9 --path a-note");
+    admin.ok("mirror remove reel --to peer-2");
+    let said = admin.run("revoke --share reel --path hero --wait");
+    assert!(said.code == 0 && said.stderr.contains(&cap), "{said:?}");
+    admin.ok("mirror add reel --to peer-2");
+    cluster.agent(1).refused(4, &format!("cat {cap} takes/1"));
+    cluster.agent(1).bytes(&format!("cat {bystander} a-note"));
+}
+
+#[test]
+fn a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link() {
+    for revoker in ["peer-1", "admin"] {
+        let cluster = studio();
+        let owner = cluster.device("peer-1");
+        let grant = |how| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {how}"));
+        owner.ok("mirror add reel --to admin");
+        let [_, target, other] = ["latest", "v003 --follow", "v002 --follow"].map(grant);
+        std::fs::remove_file(cluster.path("reel/latest")).unwrap();
+        owner.ok("share reel --name reel");
+        cluster.device(revoker).ok("revoke --share reel --path latest --wait");
+        cluster.agent(1).refused(4, &format!("cat {target} v003/p.1.exr"));
+        cluster.agent(1).bytes(&format!("cat {other} v002/p.1.exr"));
+    }
+}
+
 /// Only `peer-2` still has the first version, and only its `mirrored` paths. There `hero` led to
 /// `takes/1`, which the capability covers.
 fn pinned_on_a_partial_mirror(mirrored: &str) -> (Cluster, String) {
