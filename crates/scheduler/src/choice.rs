@@ -362,7 +362,7 @@ impl<'a, R> Choice<'a, R> {
         let has_mirror = self.candidates().any(|it| {
             it.peer != peer
                 && !self.read.is_ruled_out(it.peer)
-                && self.pool[it.peer].failed_at.is_none()
+                && !self.pool[it.peer].is_out_of_order(self.now)
         });
         let mut publisher =
             self.candidates().filter(|it| it.peer == peer && it.role == Role::Publisher);
@@ -385,7 +385,7 @@ impl<'a, R> Choice<'a, R> {
                 let is_fetching = peer.fetching_at.is_some_and(|at| self.now < at + OVERDUE);
                 is_slow.unwrap_or(it.role == Role::OnDemand || is_fetching)
                     && !self.read.is_ruled_out(it.peer)
-                    && peer.failed_at.is_none()
+                    && !peer.is_out_of_order(self.now)
             },
         )
     }

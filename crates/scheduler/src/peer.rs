@@ -142,6 +142,11 @@ impl Peer {
         }
     }
 
+    /// Whether it cannot be reached, or has lately sent bad bytes or left a read unanswered.
+    pub fn is_out_of_order(&self, now: Instant) -> bool {
+        matches!(self.standing(now), Standing::Down | Standing::Avoided(Fault::Broken, _))
+    }
+
     /// Whether its trouble is so grave, or has lasted so long, that it stops being a home.
     pub fn is_lost(&self, now: Instant) -> bool {
         match self.standing(now) {

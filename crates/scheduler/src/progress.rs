@@ -7,7 +7,7 @@ use crate::connection::ConnectionId;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Pool;
 use crate::read::{Manner, Wanted};
-use crate::timing::{MAX_STALL, OVERDUE};
+use crate::timing::{LAST_CHANCE, MAX_STALL, OVERDUE};
 
 /// More peers would split a leaf's window too finely.
 pub const MAX_HOMES: usize = 4;
@@ -90,6 +90,12 @@ impl<R> Read<R> {
         self.failed.contains(&(peer, None))
     }
 
+    /// Keeps the read from `peer` for a while.
+    pub fn bar(&mut self, peer: PeerId, until: Instant) {
+        self.failed.retain(|it| it.0 != peer);
+        self.failed.push((peer, Some(until)));
+    }
+
     /// A mirror that had no source for this read comes after all that have not been asked, whatever
     /// it does for other files.
     pub fn standing_of(&self, peer: PeerId, pool: &Pool<R>, now: Instant) -> Standing {
@@ -126,7 +132,11 @@ impl<R> Read<R> {
 
     /// The deadline measures a lack of progress. Early progress adds nothing to the time that a read began with.
     pub fn on_progress(&mut self, at: Instant) {
-        let limit = if let Manner::Fetch(limit) = self.wanted.manner { limit } else { OVERDUE };
+        let limit = match self.wanted.manner {
+            Manner::Fetch(limit) => limit,
+            _ if self.wanted.candidates.len() > 1 => OVERDUE + LAST_CHANCE,
+            _ => OVERDUE,
+        };
         self.extend(at + limit);
     }
 

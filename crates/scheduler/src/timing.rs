@@ -29,6 +29,9 @@ pub const MAX_STALL: Duration = Duration::from_secs(1);
 pub const OVERDUE: Duration = Duration::from_secs(5);
 /// The same, for each further peer that such a read goes to. It never gets shorter.
 pub const SECOND_OPINION: Duration = Duration::from_millis(750);
+/// What a read then has left for other peers, however long it had queued. Together that is less than
+/// a new read's time.
+pub const LAST_CHANCE: Duration = SECOND_OPINION.saturating_mul(4);
 /// A backlog is an overload once it has grown for this long, and would take as long to serve.
 pub const MAX_BACKLOG: Duration = MAX_QUEUED.saturating_mul(2);
 /// In an overload, a read is refused when it has waited this long.

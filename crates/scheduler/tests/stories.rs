@@ -23,6 +23,8 @@ struct Peer {
     /// What each request takes. Long replies arrive evenly over this time.
     service_ms: u64,
     is_frozen: bool,
+    /// It answers only pings, as when its disk hangs.
+    is_hung: bool,
     is_relayed: bool,
     fetches: bool,
     /// Its replies say that they waited for a unit, and that none is left.
@@ -179,7 +181,8 @@ impl Reader {
         if peer.is_cut_off {
             peer.held = peer.queue.iter().filter(|it| it.1.is_some()).count();
         }
-        let next = peer.queue.iter().position(|it| !peer.is_cut_off || it.1.is_none());
+        let next =
+            peer.queue.iter().position(|it| !(peer.is_cut_off || peer.is_hung) || it.1.is_none());
         let next = next.filter(|_| !peer.is_frozen).and_then(|at| peer.queue.remove(at));
         let Some((to, id, bytes, done)) = next else { return };
         let Some(id) = id else {
@@ -281,6 +284,43 @@ fn a_frozen_home_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
         reader.settle();
         assert!(reader.late(1_000, 10) <= 4, "{}", reader.late(1_000, 10));
         assert_eq!((reader.late(1_000, 90), reader.requests()[3]), (0, 0));
+    }
+}
+
+#[test]
+fn a_backlog_leaves_the_mirrors_whose_disks_hang() {
+    let shapes =
+        [(Manner::Download, MIB, 12), (Manner::Patient, MIB, 40), (Manner::Patient, 9, 300)];
+    let hangs = [(1, 0), (2, 0), (3, 0), (1, 9_000), (3, 9_000)];
+    for (manner, bytes, depth) in shapes {
+        for (role, publisher_ms) in [(Role::Copy, 5), (Role::Copy, 250), (Role::OnDemand, 5)] {
+            for (mirrors, after_ms) in hangs {
+                let mut reader = Reader::new(3, role, &vec![150; mirrors + 1]);
+                reader.candidates[mirrors].role = Role::Publisher;
+                reader.peers[mirrors].service_ms = if bytes == MIB { publisher_ms } else { 5 };
+                while reader.ms < after_ms + 20_000 {
+                    let is_hung = reader.ms >= after_ms;
+                    reader.peers[..mirrors].iter_mut().for_each(|it| it.is_hung = is_hung);
+                    (reader.open.len()..depth).for_each(|_| reader.read(manner, bytes, 0));
+                    reader.step();
+                }
+                reader.settle();
+                let case = (manner, bytes, role, publisher_ms, mirrors, after_ms);
+                assert_eq!(reader.late(0, u64::MAX), 0, "{case:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_backlog_at_peers_whose_disks_all_hang_ends_within_ten_seconds() {
+    for peers in [1, 2, 5] {
+        let mut reader = Reader::new(3, Role::Copy, &vec![20; peers]);
+        (0..200).for_each(|_| reader.read(Manner::Download, MIB, 0));
+        (0..500).for_each(|_| reader.step());
+        reader.peers.iter_mut().for_each(|it| it.is_hung = true);
+        reader.settle();
+        assert!(reader.ms < 10_000, "{peers} peers: {} ms", reader.ms);
     }
 }
 

@@ -161,8 +161,7 @@ impl<R: Clone> Scheduler<R> {
             is_wanted = is_served || (current.is_some() && !is_given_back);
             read.earlier.retain(|it| it.id != request.id);
             if is_declined || refusal.is_some_and(is_passing) {
-                read.failed.retain(|it| it.0 != id.peer);
-                read.failed.push((id.peer, Some(now + RETRY)));
+                read.bar(id.peer, now + RETRY);
             }
             let cap = read.wanted.leaf;
             if current.is_some() {

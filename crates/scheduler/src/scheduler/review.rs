@@ -158,7 +158,10 @@ impl<R: Clone> Scheduler<R> {
         let is_overdue = attempt.is_overdue && silent_since.is_none();
         match next.or_else(|| choice.last_resort().filter(|_| is_overdue)) {
             // A peer that has had only a short turn may be merely slow, so it keeps the request.
-            Some(peer) if is_overdue => self.move_to(id, peer, now >= attempt.at + OVERDUE, now),
+            Some(peer) if is_overdue => {
+                self.give_up_on_lane(id, attempt, now);
+                self.move_to(id, peer, now >= attempt.at + OVERDUE, now);
+            }
             Some(peer) if silent_since.is_some() => self.move_to(id, peer, true, now),
             // The request moves only once its peer confirms that it spent no unit.
             Some(_) if has_waited && !attempt.is_withdrawn => {
@@ -171,6 +174,27 @@ impl<R: Clone> Scheduler<R> {
                 self.pool.outputs.push(Output::Tell(read.payload.clone(), Event::Troubled))
             }
             _ => {}
+        }
+    }
+
+    /// The overdue read `id` is about to move. If its lane has stood still, the reads in the backlog
+    /// have lost as much time, and none may take its room. So they move too.
+    fn give_up_on_lane(&mut self, id: ReadId, attempt: Attempt, now: Instant) {
+        let (peer, read) = (attempt.connection.peer, &self.reads[&id]);
+        let Some(lane) = self.leaves.get(&read.wanted.leaf).and_then(|it| it.lane(peer)) else {
+            return;
+        };
+        if lane.progress_at.is_some_and(|at| now < at + SECOND_OPINION) {
+            return;
+        }
+        let (backlog, spares_until) = (Vec::from_iter(lane.queued()), read.spares_until);
+        for id in backlog {
+            let Some(read) = self.reads.get_mut(&id) else { continue };
+            if read.wanted.manner != Manner::Test && read.wanted.candidates.len() > 1 {
+                (read.was_overdue, read.spares_until) = (true, spares_until);
+                read.bar(peer, now + SECOND_OPINION);
+                self.place_again(id, now);
+            }
         }
     }
 
