@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use countdown_model::query::Query;
 use countdown_model::refill::{Batch, RunStatus};
-use countdown_model::{GroupId, Outcome};
+use countdown_model::{Backoff, GroupId, Outcome};
 use countdown_wire::{Group, Home, RefillEvent, RefillLink};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const FILE: &str = "farewell.json";
-/// A batch is sent again after this long, and so many times. Time without a majority does not count.
+/// A leader that has only just taken office may miss a batch, and the peer serves nothing meanwhile.
+const FIRST_REPEAT: Duration = Duration::from_millis(100);
+/// A batch has so many tries of this length. Time without a majority does not count.
 const PATIENCE: Duration = Duration::from_secs(3);
 const TRIES: usize = 8;
 
@@ -53,8 +55,7 @@ impl Farewell {
         'batches: for batch in self.batches {
             for _ in 0..TRIES {
                 until_majority(&group).await;
-                sequence = batch.sequence.max(sequence + 1);
-                let logged = log(&mut link, Batch { sequence, ..batch.clone() });
+                let logged = log(&mut link, &batch, &mut sequence);
                 if timeout(PATIENCE, logged).await == Ok(true) {
                     continue 'batches;
                 }
@@ -73,24 +74,34 @@ async fn until_majority(group: &Group) {
     }
 }
 
-/// Sends `batch`, and waits until it is committed or its run has ended. `false` if it may be lost.
-async fn log(link: &mut RefillLink, batch: Batch) -> bool {
-    let (run, sequence, mut answered_in) = (batch.run, batch.sequence, None);
+/// Sends `batch` until it is answered, with numbers after the last `sequence`. Then waits until it
+/// is committed or its run has ended. `false` if it may be lost.
+async fn log(link: &mut RefillLink, batch: &Batch, sequence: &mut u64) -> bool {
+    let (first, mut repeats) =
+        (batch.sequence.max(*sequence + 1), Backoff::new(FIRST_REPEAT, PATIENCE));
+    // The leader's epoch, and the number that it answered.
+    let mut answer = None;
     while link.try_next().is_some() {}
-    link.send(batch);
     loop {
-        match link.next().await {
-            RefillEvent::Moved => return false,
-            RefillEvent::Notice(notice) if notice.run == run => {
-                if notice.answers == Some(sequence) {
-                    answered_in = Some(notice.epoch);
+        if answer.is_none() {
+            *sequence = first.max(*sequence + 1);
+            link.send(Batch { sequence: *sequence, ..batch.clone() });
+        }
+        let repeat_at = Instant::now() + repeats.next_delay();
+        while let Ok(event) = timeout_at(repeat_at, link.next()).await {
+            match event {
+                RefillEvent::Moved => return false,
+                RefillEvent::Notice(notice) if notice.run == batch.run => {
+                    let answered = notice.answers.filter(|it| (first..=*sequence).contains(it));
+                    let earlier = answer.filter(|(epoch, _)| *epoch == notice.epoch);
+                    answer = earlier.or(answered.map(|number| (notice.epoch, number)));
+                    let is_logged = answer.is_some_and(|(_, number)| notice.logged >= number);
+                    if is_logged || notice.status == RunStatus::Ended {
+                        return true;
+                    }
                 }
-                let is_logged = answered_in == Some(notice.epoch) && notice.logged >= sequence;
-                if is_logged || notice.status == RunStatus::Ended {
-                    return true;
-                }
+                _ => {}
             }
-            _ => {}
         }
     }
 }

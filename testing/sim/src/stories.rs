@@ -235,6 +235,38 @@ fn a_cache_that_was_dismissed_and_appointed_again_unawares_serves_its_first_read
     }
 }
 
+/// A read waits 3 s for a peer to restart, and the peer first delivers its last totals.
+#[test]
+fn a_peer_that_restarts_with_its_grantors_serves_as_soon_as_they_have_a_leader() {
+    let plain = (0..).map(|seed| (seed, founded(seed))).filter(|it| it.1.1.cast.liar.is_none());
+    for (seed, (mut world, holders)) in plain.filter(|it| it.1.0.near).take(20) {
+        let reader = holders.clone();
+        let read = async move {
+            let id = reader.grant(0, 1_000).await?;
+            for _ in 0..20 {
+                reader.read_file(id, &reader.own_files[0], None).await?;
+            }
+            Ok::<_, Refusal>(())
+        };
+        world.perform("the reads", async { read.await.map_err(|it| it.to_string()) }).unwrap();
+        let (grantors, peers) = (0..world.size, holders.cast.peers.clone());
+        world.machines[grantors.clone()].iter_mut().for_each(|it| it.kill(true));
+        peers.iter().for_each(|it| world.machine_at(*it).stop());
+        pass(&mut world, 4_000);
+        for (index, machine) in world.machines.iter_mut().enumerate() {
+            if grantors.contains(&index) || peers.contains(&machine.host) {
+                machine.kill(true);
+                machine.start();
+            }
+        }
+        grant(&mut world, &holders);
+        let led_at = world.now;
+        let serve = |world: &World| peers.iter().all(|it| world.machine_at(*it).is_serving());
+        world.wait_until("the peers' start", serve).unwrap();
+        assert!(world.now - led_at < 1_000, "seed {seed}: {} ms", world.now - led_at);
+    }
+}
+
 #[test]
 fn old_news_that_is_repeated_takes_no_follower_back() {
     let (mut world, holders) = founded(2);
