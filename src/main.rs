@@ -91,6 +91,7 @@ fn run(cli: Cli, out: Output) -> Result<()> {
 
     let runtime = threads::runtime()?;
     let result = runtime.block_on(cli.command.run(&context));
+    Home::finish_writes();
     // A server may be in the middle of hashing a large file. That can simply be done again. Idle threads
     // are joined, as glibc can crash if it detaches one that is ending.
     runtime.shutdown_timeout(THREADS_END);

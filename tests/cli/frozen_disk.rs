@@ -1,13 +1,78 @@
-//! A peer whose disk stands still: a loop device on a file that a stopped `bindfs` serves.
+//! Peers whose disks stand still, as a stopped `bindfs` serves them.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use countdown_client::RawPeer;
 use countdown_model::SharePath;
 use countdown_model::read::{Operation, ToPeer};
 use rustix::process::{Signal, kill_process};
 
-use crate::common::{BINARY, Cluster, MIB, Process, eventually, pause, skip, write};
+use crate::common::{
+    BINARY, Cluster, MIB, Process, assert_same_folders, eventually, pause, skip, write,
+};
 use crate::following::library;
 use crate::true_copies::shell;
+
+/// A device's home that has been moved behind a server, as to a NAS.
+pub struct RemoteHome(Process);
+
+impl RemoteHome {
+    /// `None` if the test must be skipped. The device must not be running.
+    pub fn of(cluster: &Cluster, device: &str) -> Option<Self> {
+        if cluster.command("bindfs").arg("--version").output().is_err() {
+            skip("bindfs");
+            return None;
+        }
+        let home = format!("homes/{device}");
+        shell(cluster, &format!("mv {home} nas; mkdir {home}"));
+        let words = ["-f", "--no-allow-other", "nas", &home];
+        let server = Process::spawn(cluster.command("bindfs").args(words));
+        eventually("bindfs is up", || {
+            cluster.path(&home).join("device.key").exists().then_some(())
+        });
+        Some(Self(server))
+    }
+}
+
+/// Runs `work` while `home` hangs, and fails if it ends only because the disk has come back.
+pub fn unless_hung(home: &RemoteHome, work: impl FnOnce()) {
+    let (server, (working, ended)) = (home.0.pid(), mpsc::channel::<()>());
+    pause(server);
+    let watch = std::thread::spawn(move || {
+        let end = ended.recv_timeout(Duration::from_secs(120));
+        kill_process(server, Signal::CONT).unwrap();
+        end
+    });
+    work();
+    drop(working);
+    assert_eq!(
+        watch.join().unwrap(),
+        Err(RecvTimeoutError::Disconnected),
+        "it waited for the disk"
+    );
+}
+
+#[test]
+fn readers_leave_a_mirror_whose_home_hangs() {
+    for kind in ["", " --on-demand"] {
+        let cluster = Cluster::with(1, 1);
+        let frames = Vec::from_iter((0..24).map(|it| format!("shot/f.{it}")));
+        cluster.share(&Vec::from_iter(frames.iter().map(|it| (it.as_str(), MIB))));
+        cluster.stop("peer-1");
+        let Some(home) = RemoteHome::of(&cluster, "peer-1") else { return };
+        cluster.restart("peer-1");
+        cluster.admin().ok(&format!("mirror add reel --to peer-1{kind}"));
+        let (agent, cap) = (cluster.agent(1), cluster.grant(999));
+        agent.ok(&format!("ls {cap}"));
+        unless_hung(&home, || {
+            agent.refused(3, &format!("cat {cap} shot/missing"));
+            agent.ok(&format!("get {cap} copy"));
+        });
+        assert_same_folders(&cluster.path("reel"), &cluster.path("copy"));
+        cluster.stop("peer-1");
+    }
+}
 
 /// Mounts `image` on `disk` for the command that follows, and no other.
 fn on_disk(image: &str) -> String {

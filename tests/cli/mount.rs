@@ -1,6 +1,7 @@
 //! The mount, read by real oiiotool, ffmpeg, diff and mmap.
 
 mod dates;
+mod hung_home;
 mod names;
 mod page_cache;
 mod thin_link;
@@ -381,6 +382,36 @@ fn a_sleeping_peer_is_eio_and_the_mount_recovers_when_it_wakes() {
     cluster.signal("peer-1", Signal::CONT);
     assert_eq!(errno(asleep), Errno::IO);
     assert!(eventually("the peer is back", || mount.read("f").ok()) == noise("f", 4 * MIB));
+}
+
+/// Older kernels detach a folder whose look-up fails, with all that is mounted below it.
+#[test]
+fn an_outage_fails_the_files_in_a_known_folder_and_not_the_folder() {
+    let cluster = Cluster::with(1, 1);
+    let (owner, scene) = (cluster.device("peer-1"), "seq/shot/work/scene");
+    write(cluster.path("reel").join(scene), "scene");
+    owner.ok("share reel --name reel");
+    let mount = Mount::of(&cluster, owner.ok("grant reel --to agent-1 --reads 99 --follow"));
+    mount.read(scene).unwrap();
+    write(cluster.path("reel/later"), "new");
+    owner.ok("share reel --name reel");
+    eventually("the mount has moved on", || mount.read("later").ok());
+    cluster.stop("peer-1");
+    assert!(fs::metadata(mount.path("seq/shot/work")).unwrap().is_dir());
+    assert_eq!(errno(mount.read(scene)), Errno::IO);
+
+    cluster.restart("peer-1");
+    assert_eq!(eventually("the peer is back", || mount.read(scene).ok()), b"scene");
+}
+
+#[test]
+fn a_revocation_reaches_each_of_thousands_of_cached_files() {
+    let (cluster, names) = (Cluster::new(), Vec::from_iter((0..3_000).map(|it| format!("f.{it}"))));
+    cluster.share(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 9))));
+    let mount = Mount::start(&cluster, 9_999);
+    assert!(names.iter().all(|name| mount.read(name).is_ok()));
+    mount.revoke();
+    eventually("none is read", || names.iter().all(|name| mount.read(name).is_err()).then_some(()));
 }
 
 #[test]

@@ -8,17 +8,23 @@ use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_content::upgrade_page;
-use countdown_host::files;
+use countdown_host::errands::Errands;
+use countdown_host::{Patience, files};
 use countdown_model::{CapId, GroupId, Scope, ShareId, SharePath};
-use tokio::task::spawn_blocking;
 
 const HEADER: &[u8] = b"countdown listing 2\n";
 const HEADER_1: &[u8] = b"countdown listing 1\n";
 /// The pages of capabilities older than the latest this many are deleted.
 const MAX_CAPABILITIES: usize = 256;
+
+/// A page that takes longer is fetched again, for a unit.
+static PAGES: Patience = Patience::new(Duration::from_secs(2));
+/// The small files in the cache by which a device's processes keep in step.
+pub(crate) static ERRANDS: Errands = Errands::new();
 
 /// A share's number, the group that gave that number out, and what a capability covers of the share.
 pub(crate) type Label = (ShareId, GroupId, Scope);
@@ -45,7 +51,8 @@ impl DiskCache {
 
     /// The unverified body of a page.
     pub async fn load(&self, scope: &Scope, path: &SharePath, cursor: u64) -> Option<Bytes> {
-        let page = Bytes::from(tokio::fs::read(self.file(path, cursor)).await.ok()?);
+        let file = self.file(path, cursor);
+        let page = Bytes::from(PAGES.run(|| fs::read(file)).await.ok()?);
         if let Some(page) = page.strip_prefix(HEADER_1) {
             return upgrade_page(page, scope.covers(path)).map(Bytes::from);
         }
@@ -55,14 +62,14 @@ impl DiskCache {
     /// A failure costs only a unit next time, so it is logged and no more.
     pub async fn store(&self, path: &SharePath, cursor: u64, body: Bytes) {
         let (folder, file) = (self.folder.clone(), self.file(path, cursor));
-        let write = spawn_blocking(move || {
+        let write = PAGES.run(move || {
             if !folder.exists() {
                 files::private_folder(&folder)?;
                 folder.parent().map_or(Ok(()), prune)?;
             }
             fs::write(file, [HEADER, &body].concat())
         });
-        if let Ok(Err(error)) = write.await {
+        if let Err(error) = write.await {
             tracing::warn!(folder = %self.folder.display(), %error, "a listing was not cached");
         }
     }
@@ -84,8 +91,8 @@ impl DiskCache {
     }
 
     pub async fn clear(&self) {
-        tokio::fs::remove_dir_all(&self.folder).await.ok();
-        tokio::fs::remove_file(&self.label).await.ok();
+        let (folder, label) = (self.folder.clone(), self.label.clone());
+        PAGES.run(|| fs::remove_dir_all(folder).and(fs::remove_file(label))).await.ok();
     }
 
     /// Deletes the pages of `paths`, or with `keep` those of all other paths. It waits for the disk.

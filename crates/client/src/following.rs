@@ -22,7 +22,7 @@ use crate::capability::View;
 use crate::earlier_listings::EarlierListings;
 use crate::listed::{Listed, find};
 use crate::listing::Spelled;
-use crate::newest::{NewestUsed, Opened};
+use crate::newest::{NewestUsed, Opened, cannot_record};
 use crate::status::LeafStatus;
 use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
 
@@ -34,7 +34,7 @@ pub(crate) struct VersionFeed {
     pub listings: EarlierListings,
     /// The version whose successor refused reads last waited for, and until when.
     awaited: Mutex<Option<(u64, Instant)>>,
-    /// `None` if the client has no home that it can write to.
+    /// `None` if the client has no home.
     device: Option<NewestUsed>,
     opened: Arc<Opened>,
     group: GroupId,
@@ -49,7 +49,7 @@ impl VersionFeed {
         opened: Arc<Opened>,
     ) -> Self {
         let open = |dir| NewestUsed::open(dir, group.roster().group, versions.newest().share);
-        let device = cache_dir.and_then(|dir| open(dir).inspect_err(cannot_record).ok());
+        let device = cache_dir.map(open);
         let (view, listings, awaited) = Default::default();
         let versions = Arc::new(versions);
         tokio::spawn(confirm_standing(status, Arc::downgrade(&versions)));
@@ -94,10 +94,6 @@ async fn confirm_standing(status: LeafStatus, versions: Weak<Subscription>) {
             versions.upgrade().inspect(|versions| versions.learn_revoked());
         }
     }
-}
-
-fn cannot_record(error: &std::io::Error) {
-    tracing::warn!(%error, "this device's other processes cannot be told of new versions");
 }
 
 impl Capability {

@@ -5,20 +5,26 @@
 //!
 //! Version N has the Nth slot, and earlier slots are holes. So the file's length names the newest
 //! version and never shrinks, and no process waits for a lock that a stopped one holds.
+//!
+//! While the home's disk hangs, each process goes by what it hears itself.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
+use countdown_host::errands::KeptFile;
 use countdown_host::files;
 use countdown_model::following::Named;
 use countdown_model::{CapId, GroupId, Hash, ShareId};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::cache::{Lru, lru, trim};
+use crate::disk_cache::ERRANDS;
 
+const FOLDER: &str = "newest";
 /// The root, the time of publishing, and a checksum of both and the number.
 const SLOT_BYTES: u64 = 64;
 const CHECKED_BYTES: usize = 40;
@@ -41,8 +47,10 @@ impl Opened {
     /// The version that `cap` has opened, if it is later than `known`.
     pub fn after(&self, group: GroupId, cap: CapId, known: Named) -> Option<Named> {
         let here = self.in_memory.lock().get(&cap).copied().filter(|it| it.number > known.number);
-        let file = self.file(group, cap).and_then(Result::ok);
-        file.and_then(|file| file.after(here.unwrap_or(known))).or(here)
+        let stored = |path: PathBuf| {
+            ERRANDS.ask(move || Ok(read_after(&open(&path)?, here.unwrap_or(known)))).ok()?
+        };
+        self.path(group, cap).and_then(stored).or(here)
     }
 
     /// To be called before `cap` opens `named`.
@@ -54,56 +62,81 @@ impl Opened {
             }
             trim(&mut all, MAX_REMEMBERED);
         }
-        self.file(group, cap).map_or(Ok(()), |file| file?.record(named))
+        let Some(path) = self.path(group, cap) else { return Ok(()) };
+        ERRANDS.replace(path.clone(), move || write(&open(&path)?, named))
     }
 
-    fn file(&self, group: GroupId, cap: CapId) -> Option<io::Result<NewestUsed>> {
-        let name = format!("{group}-capability-{cap}");
-        self.cache_dir.as_deref().map(|dir| NewestUsed::by_name(dir, &name))
+    fn path(&self, group: GroupId, cap: CapId) -> Option<PathBuf> {
+        Some(self.cache_dir.as_ref()?.join(format!("{FOLDER}/{group}-capability-{cap}")))
     }
 }
 
-pub(crate) struct NewestUsed(File);
+pub(crate) struct NewestUsed {
+    path: PathBuf,
+    /// Empty until the disk has answered, and for good if it has refused.
+    file: Arc<OnceLock<KeptFile>>,
+}
 
 impl NewestUsed {
-    pub fn open(cache_dir: &Path, group: GroupId, share: ShareId) -> io::Result<Self> {
-        Self::by_name(cache_dir, &format!("{group}-{share}"))
+    pub fn open(cache_dir: &Path, group: GroupId, share: ShareId) -> Self {
+        let path = cache_dir.join(format!("{FOLDER}/{group}-{share}"));
+        let used = Self { path: path.clone(), file: Arc::default() };
+        let file = used.file.clone();
+        let open = move || open(&path).map(|it| _ = file.set(KeptFile::new(it, &ERRANDS)));
+        ERRANDS.run(open).inspect_err(cannot_record).ok();
+        used
     }
 
-    fn by_name(cache_dir: &Path, name: &str) -> io::Result<Self> {
-        let folder = cache_dir.join("newest");
-        files::private_folder(&folder)?;
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false);
-        options.open(folder.join(name)).map(Self)
-    }
-
-    /// The version that was used, if it is later than `known`. Usually one system call.
+    /// The version that was used, if it is later than `known`. Only then does it ask the disk.
     pub fn after(&self, known: Named) -> Option<Named> {
-        let mut tried = known.number;
-        loop {
-            let slots = seek(&self.0, SeekFrom::End(0)).ok()? / SLOT_BYTES;
-            let number = slots.checked_sub(1).filter(|number| *number > tried)?;
-            let mut bytes = [0; SLOT_BYTES as usize];
-            self.0.read_exact_at(&mut bytes, number * SLOT_BYTES).ok()?;
-            let root = Hash(*bytes.first_chunk()?);
-            let published_unix_ms = u64::from_le_bytes(*bytes[32..].first_chunk()?);
-            let named = Named { share: known.share, number, root, published_unix_ms };
-            if slot(named) == bytes {
-                return Some(named);
-            }
-            // A later version has made it a hole, or a crash has.
-            tried = number;
-        }
+        last_after(self.file.get()?.known_length().ok()?, known.number)?;
+        let file = self.file.clone();
+        ERRANDS.ask(move || Ok(file.get().and_then(|it| read_after(it, known)))).ok()?
     }
 
     /// To be called before anything of `named` is delivered.
     pub fn record(&self, named: Named) -> io::Result<()> {
-        let offset = named.number.saturating_mul(SLOT_BYTES);
-        self.0.write_all_at(&slot(named), offset)?;
-        fallocate(&self.0, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset).ok();
-        Ok(())
+        let file = self.file.clone();
+        ERRANDS.replace(self.path.clone(), move || file.get().map_or(Ok(()), |it| write(it, named)))
     }
+}
+
+pub(crate) fn cannot_record(error: &io::Error) {
+    tracing::warn!(%error, "this device's other processes cannot be told of new versions");
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    path.parent().map_or(Ok(()), files::private_folder)?;
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// The number of the last slot in a file of `length`, if that is above `number`.
+fn last_after(length: u64, number: u64) -> Option<u64> {
+    (length / SLOT_BYTES).checked_sub(1).filter(|last| *last > number)
+}
+
+fn read_after(file: &File, known: Named) -> Option<Named> {
+    let mut tried = known.number;
+    loop {
+        let number = last_after(file.metadata().ok()?.len(), tried)?;
+        let mut bytes = [0; SLOT_BYTES as usize];
+        file.read_exact_at(&mut bytes, number * SLOT_BYTES).ok()?;
+        let root = Hash(*bytes.first_chunk()?);
+        let published_unix_ms = u64::from_le_bytes(*bytes[32..].first_chunk()?);
+        let named = Named { share: known.share, number, root, published_unix_ms };
+        if slot(named) == bytes {
+            return Some(named);
+        }
+        // A later version has made it a hole, or a crash has.
+        tried = number;
+    }
+}
+
+fn write(file: &File, named: Named) -> io::Result<()> {
+    let offset = named.number.saturating_mul(SLOT_BYTES);
+    file.write_all_at(&slot(named), offset)?;
+    fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset).ok();
+    Ok(())
 }
 
 fn slot(named: Named) -> [u8; SLOT_BYTES as usize] {
@@ -123,14 +156,13 @@ mod tests {
     #[test]
     fn it_never_goes_back_and_a_damaged_slot_is_ignored() {
         let folder = tempfile::tempdir().unwrap();
-        let [one, other] =
-            [(); 2].map(|()| NewestUsed::open(folder.path(), GroupId([1; 16]), 7).unwrap());
+        let [one, other] = [(); 2].map(|()| NewestUsed::open(folder.path(), GroupId([1; 16]), 7));
         let named =
             |number| Named { share: 7, number, root: Hash([3; 32]), published_unix_ms: number };
         assert_eq!(other.after(named(1)), None);
         [500, 3].into_iter().for_each(|number| one.record(named(number)).unwrap());
         assert_eq!([499, 500].map(|known| other.after(named(known))), [Some(named(500)), None]);
-        one.0.write_all_at(&[0], 500 * SLOT_BYTES).unwrap();
+        one.file.wait().write_all_at(&[0], 500 * SLOT_BYTES).unwrap();
         assert_eq!(other.after(named(1)), None);
     }
 }

@@ -1,10 +1,11 @@
 //! What Countdown needs from the machine that it runs on: durable small files, the machine's and the
-//! boot's identity, locks in the runtime folder, dedicated threads, the allocator's setting, and who is
-//! writing to a file.
+//! boot's identity, locks in the runtime folder, dedicated threads, bounded waits for a disk, the
+//! allocator's setting, and who is writing to a file.
 
 pub mod deep;
 pub mod disk_queue;
 pub mod durable;
+pub mod errands;
 pub mod files;
 pub mod heap;
 pub mod machine;
@@ -14,10 +15,12 @@ pub mod stalls;
 pub mod tcp;
 pub mod writers;
 
+mod patience;
 mod runtime_file;
 mod thread;
 mod turn;
 
+pub use patience::Patience;
 pub use runtime_file::RuntimeFile;
 pub use thread::OwnThread;
 pub use turn::Turn;

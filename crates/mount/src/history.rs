@@ -10,9 +10,11 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use countdown_client::Modified;
+use countdown_host::errands::Errands;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -26,12 +28,36 @@ const READING_SUFFIX: &str = ".reading.dates1";
 const RECORD_BYTES: usize = 40;
 /// A log is written afresh when it has twice the records that count, and this many more.
 const SPARE_RECORDS: usize = 1 << 16;
+/// How long a mount that ends waits for a slow disk.
+const LAST_WAIT: Duration = Duration::from_secs(3);
 
-/// A failure to write is logged, and costs this mount nothing.
-pub struct History {
+static ERRANDS: Errands = Errands::new();
+
+/// A failure to write is logged, and costs this mount nothing. Nor does a disk that hangs, which gets
+/// the records once it answers.
+pub struct History(Arc<Shared>);
+
+struct Shared {
     folder: PathBuf,
-    inner: Mutex<(Dates, Option<Log>)>,
-    loaded: Mutex<Loaded>,
+    /// Never held while the disk is used.
+    memory: Mutex<Memory>,
+    /// Only errands take it.
+    disk: Mutex<Disk>,
+}
+
+struct Memory {
+    dates: Dates,
+    /// How many records the log has been handed. `None` if it is to be written afresh.
+    logged: Option<usize>,
+    /// What the log's name should end in.
+    suffix: &'static str,
+    /// An errand that has not begun will save all of this.
+    will_be_saved: bool,
+}
+
+struct Disk {
+    log: Option<Log>,
+    loaded: Loaded,
 }
 
 /// How many bytes of each log were taken in.
@@ -40,22 +66,25 @@ type Loaded = HashMap<PathBuf, u64>;
 struct Log {
     file: File,
     path: PathBuf,
-    records: usize,
     suffix: &'static str,
 }
 
 impl History {
     /// Loads the logs in `folder`. It blocks, for up to a second more if a date was just given.
     pub fn open(folder: PathBuf) -> io::Result<Self> {
-        let (mut dates, mut loaded) = (Dates::default(), Loaded::new());
-        let ended = load_all(&folder, &mut dates, &mut loaded)?;
-        let log = Log::create(&folder, &mut dates, SUFFIX).inspect_err(warn).ok();
+        let memory =
+            Memory { dates: Dates::default(), logged: None, suffix: SUFFIX, will_be_saved: false };
+        let (memory, mut loaded) = (Mutex::new(memory), Loaded::new());
+        let ended = load_all(&folder, &memory, &mut loaded)?;
+        let (records, _) = memory.lock().take_unsaved();
+        let log = Log::create(&folder, &records, SUFFIX).inspect_err(warn).ok();
         ended.iter().filter(|_| log.is_some()).for_each(|path| _ = fs::remove_file(path));
         // rsync compares whole seconds, so this mount's dates must not share one with the last's.
-        while dates.last_given().is_some_and(|last| last.0 / SECOND == now().0 / SECOND) {
+        let last_given = memory.lock().dates.last_given();
+        while last_given.is_some_and(|last| last.0 / SECOND == now().0 / SECOND) {
             std::thread::sleep(Duration::from_nanos((SECOND - now().0 % SECOND) as u64));
         }
-        Ok(Self { folder, inner: Mutex::new((dates, log)), loaded: Mutex::new(loaded) })
+        Ok(Self(Arc::new(Shared { folder, memory, disk: Mutex::new(Disk { log, loaded }) })))
     }
 
     /// Notes that the device reads now.
@@ -73,9 +102,14 @@ impl History {
         self.rename_log(SUFFIX);
     }
 
+    /// Waits a while for the records that are not on the disk yet.
+    pub fn finish(&self) {
+        ERRANDS.finish(LAST_WAIT);
+    }
+
     fn rename_log(&self, suffix: &'static str) {
-        if let Some(log) = self.inner.lock().1.as_mut().filter(|it| it.suffix != suffix) {
-            log.rename(suffix).inspect_err(warn).ok();
+        if std::mem::replace(&mut self.0.memory.lock().suffix, suffix) != suffix {
+            self.save_now();
         }
     }
 
@@ -87,32 +121,96 @@ impl History {
 
     /// Learns what the device's other mounts have shown and read meanwhile.
     pub fn take_in_others(&self) {
-        let ((dates, log), loaded) = (&mut *self.inner.lock(), &mut *self.loaded.lock());
-        loaded
-            .extend(log.iter().map(|own| (own.path.clone(), (own.records * RECORD_BYTES) as u64)));
-        if let Err(error) = load_all(&self.folder, dates, loaded) {
+        let shared = self.0.clone();
+        if let Err(error) = ERRANDS.ask(move || shared.load_others()) {
             tracing::warn!(
                 "the other mounts' records cannot be read, so every change is late: {error}"
             );
-            dates.on_read(modified(SystemTime::now()));
+            self.on_read();
         }
     }
 
-    /// Runs `change` with the present time, and stores what it records.
+    /// Runs `change` with the present time, and stores what it records. Only news is waited for.
+    /// Every call moves some time of use, and a change of thread would cost as much as the call.
     pub fn with<T>(&self, change: impl FnOnce(&mut Dates, Modified) -> T) -> T {
-        let (dates, log) = &mut *self.inner.lock();
-        let result = change(dates, now());
-        if let Some(Err(error)) = log.as_mut().map(|log| log.append(&self.folder, dates)) {
+        let mut memory = self.0.memory.lock();
+        let result = change(&mut memory.dates, now());
+        let is_unsaved = !memory.dates.unsaved.is_empty();
+        memory.bound_the_log();
+        if std::mem::take(&mut memory.dates.has_news) {
+            drop(memory);
+            self.save_now();
+        } else if is_unsaved && !std::mem::replace(&mut memory.will_be_saved, true) {
+            drop(memory);
+            let shared = self.0.clone();
+            ERRANDS.post(move || shared.save());
+        }
+        result
+    }
+
+    fn save_now(&self) {
+        let shared = self.0.clone();
+        let save = move || {
+            shared.save();
+            Ok(())
+        };
+        ERRANDS.replace(self.0.folder.clone(), save).ok();
+    }
+}
+
+impl Shared {
+    fn save(&self) {
+        let (Disk { log, .. }, mut memory) = (&mut *self.disk.lock(), self.memory.lock());
+        let ((records, are_all), suffix) = (memory.take_unsaved(), memory.suffix);
+        drop(memory);
+        let Some(own) = log else { return };
+        let saved = match are_all {
+            true => Log::create(&self.folder, &records, suffix)
+                .and_then(|new| fs::remove_file(std::mem::replace(own, new).path)),
+            false => write(&own.file, &records),
+        };
+        if let Err(error) = saved {
             warn(&error);
             *log = None;
+        } else if own.suffix != suffix {
+            own.rename(suffix).inspect_err(warn).ok();
         }
-        dates.unsaved.clear();
-        result
+    }
+
+    fn load_others(&self) -> io::Result<()> {
+        let Disk { log, loaded } = &mut *self.disk.lock();
+        if let Some(own) = log {
+            loaded.insert(own.path.clone(), own.file.stream_position()?);
+        }
+        load_all(&self.folder, &self.memory, loaded).map(drop)
+    }
+}
+
+impl Memory {
+    /// This also bounds what waits for a disk that hangs.
+    fn bound_the_log(&mut self) {
+        let most = 2 * self.dates.len() + SPARE_RECORDS;
+        if self.logged.is_none_or(|logged| logged + self.dates.unsaved.len() > most) {
+            self.logged = None;
+            self.dates.unsaved.clear();
+        }
+    }
+
+    /// The records to write, and whether they are all, for a new log.
+    fn take_unsaved(&mut self) -> (Vec<(u64, Record)>, bool) {
+        let records = match self.logged {
+            Some(_) => std::mem::take(&mut self.dates.unsaved),
+            None => self.dates.compact().collect(),
+        };
+        let are_all = self.logged.is_none();
+        self.logged = Some(self.logged.unwrap_or(0) + records.len());
+        self.will_be_saved = false;
+        (records, are_all)
     }
 }
 
 impl Log {
-    fn create(folder: &Path, dates: &mut Dates, suffix: &'static str) -> io::Result<Self> {
+    fn create(folder: &Path, records: &[(u64, Record)], suffix: &'static str) -> io::Result<Self> {
         countdown_host::files::private_folder(folder)?;
         // Locked before it has its name, or another mount could take it for an ended one.
         let new = tempfile::NamedTempFile::new_in(folder)?;
@@ -120,13 +218,13 @@ impl Log {
         let mut path = new.path().as_os_str().to_owned();
         path.push(suffix);
         let file = new.persist(&path)?;
-        write(&file, dates.compact())?;
-        if dates.len() > 0 {
+        write(&file, records)?;
+        if !records.is_empty() {
             // The logs that it was made from are deleted next.
             file.sync_data()?;
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self { file, path: path.into(), records: dates.len(), suffix })
+        Ok(Self { file, path: path.into(), suffix })
     }
 
     fn rename(&mut self, suffix: &'static str) -> io::Result<()> {
@@ -136,18 +234,6 @@ impl Log {
         fs::rename(&self.path, &path)?;
         (self.path, self.suffix) = (path, suffix);
         Ok(())
-    }
-
-    fn append(&mut self, folder: &Path, dates: &mut Dates) -> io::Result<()> {
-        if dates.unsaved.is_empty() {
-            return Ok(());
-        }
-        self.records += dates.unsaved.len();
-        if self.records <= 2 * dates.len() + SPARE_RECORDS {
-            return write(&self.file, dates.unsaved.drain(..));
-        }
-        let new = Self::create(folder, dates, self.suffix)?;
-        fs::remove_file(std::mem::replace(self, new).path)
     }
 }
 
@@ -172,7 +258,11 @@ pub fn modified(time: SystemTime) -> Modified {
 }
 
 /// Gives the logs whose mounts have ended.
-fn load_all(folder: &Path, dates: &mut Dates, loaded: &mut Loaded) -> io::Result<Vec<PathBuf>> {
+fn load_all(
+    folder: &Path,
+    memory: &Mutex<Memory>,
+    loaded: &mut Loaded,
+) -> io::Result<Vec<PathBuf>> {
     'again: while folder.exists() {
         let (mut ended, mut present) = (Vec::new(), Loaded::new());
         for entry in fs::read_dir(folder)? {
@@ -189,10 +279,10 @@ fn load_all(folder: &Path, dates: &mut Dates, loaded: &mut Loaded) -> io::Result
             };
             ended.extend(file.try_lock_shared().is_ok().then(|| path.clone()));
             if path.to_string_lossy().ends_with(READING_SUFFIX) {
-                dates.on_read(modified(SystemTime::now()));
+                memory.lock().dates.on_read(modified(SystemTime::now()));
             }
             let from = loaded.get(&path).copied().unwrap_or_default();
-            present.insert(path, load(file, from, dates)?);
+            present.insert(path, load(file, from, memory)?);
         }
         *loaded = present;
         return Ok(ended);
@@ -201,7 +291,7 @@ fn load_all(folder: &Path, dates: &mut Dates, loaded: &mut Loaded) -> io::Result
 }
 
 /// Loads the records from `offset` on, and gives their end. One that is cut short is left out.
-fn load(mut file: File, mut offset: u64, dates: &mut Dates) -> io::Result<u64> {
+fn load(mut file: File, mut offset: u64, memory: &Mutex<Memory>) -> io::Result<u64> {
     file.seek(SeekFrom::Start(offset))?;
     let (mut file, mut bytes) = (BufReader::new(file), [0; RECORD_BYTES]);
     loop {
@@ -212,13 +302,14 @@ fn load(mut file: File, mut offset: u64, dates: &mut Dates) -> io::Result<u64> {
         offset += RECORD_BYTES as u64;
         let [key, content, modified, date, used] =
             std::array::from_fn(|index| i64::from_le_bytes(bytes.as_chunks().0[index]));
-        dates.load(key as u64, Record { content: content as u64, modified, date, used });
+        let record = Record { content: content as u64, modified, date, used };
+        memory.lock().dates.load(key as u64, record);
     }
 }
 
-fn write(file: &File, records: impl Iterator<Item = (u64, Record)>) -> io::Result<()> {
+fn write(file: &File, records: &[(u64, Record)]) -> io::Result<()> {
     let mut file = BufWriter::new(file);
-    for (key, Record { content, modified, date, used }) in records {
+    for &(key, Record { content, modified, date, used }) in records {
         let numbers = [key as i64, content as i64, modified, date, used];
         file.write_all(numbers.map(i64::to_le_bytes).as_flattened())?;
     }
@@ -252,9 +343,11 @@ mod tests {
         let logs = || Vec::from_iter(fs::read_dir(top.path()).unwrap().flatten());
         let (running, ended, last) = (open(), open(), 2 * SPARE_RECORDS as i64);
         (1..=last).for_each(|time| ended.with(|dates, _| dates.on_read(Modified(time))));
+        ERRANDS.finish(Duration::from_secs(60));
         let bytes: u64 = logs().iter().map(|log| log.metadata().unwrap().len()).sum();
         assert!(bytes as usize <= (SPARE_RECORDS + 2) * RECORD_BYTES);
         running.with(|dates, _| dates.on_read(Modified(1)));
+        ERRANDS.finish(Duration::from_secs(60));
         drop(ended);
         let next = open();
         assert_eq!(next.with(|dates, _| dates.last_read()), Modified(last));

@@ -4,13 +4,23 @@
 //! cache alone, and only names have to be looked up again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_client::Evicted;
 use fuser::{INodeNo, Notifier};
+use parking_lot::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
 
 use crate::dates::FOLLOWING_TTL;
 use crate::state::State;
+
+/// More would only wait for each other in the kernel.
+const PURGING_THREADS: usize = 8;
+/// Half of the runtime's.
+const MAX_PURGING_THREADS: usize = 256;
+/// How often a purge looks whether it is getting on.
+const PURGE_CHECK: Duration = Duration::from_millis(10);
 
 /// Shows each new version. It asks no peer, so a mount that nobody uses spends nothing.
 pub async fn follow(state: Arc<State>, kernel: Notifier) {
@@ -73,14 +83,22 @@ pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
 
 /// Empties the page cache and unmaps its pages, so that the next read comes here and is refused.
 async fn purge(state: &State, kernel: &Notifier) {
-    // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
-    // other file may wait with it.
-    let (opened, mut purges) = (state.inodes.lock().opened(), JoinSet::new());
-    for inode in opened {
-        let kernel = kernel.clone();
-        purges.spawn_blocking(move || kernel.inval_inode(inode, 0, 0));
+    let opened = Arc::new(Mutex::new(state.inodes.lock().opened()));
+    let (mut purges, mut left_before) = (JoinSet::new(), usize::MAX);
+    while let left @ 1.. = { opened.lock().len() } {
+        // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
+        // other file may wait with it, so threads are added while all are held up.
+        let wanted = if left == left_before { 2 * purges.len() } else { PURGING_THREADS };
+        for _ in purges.len()..wanted.min(purges.len() + left).min(MAX_PURGING_THREADS) {
+            let (opened, kernel) = (opened.clone(), kernel.clone());
+            purges.spawn_blocking(move || {
+                for inode in std::iter::from_fn(|| opened.lock().pop()) {
+                    kernel.inval_inode(inode, 0, 0).ok();
+                }
+            });
+        }
+        left_before = left;
+        sleep(PURGE_CHECK).await;
     }
-    for error in purges.join_all().await.into_iter().filter_map(Result::err) {
-        tracing::error!("a file's cached pages could not be dropped: {error}");
-    }
+    purges.join_all().await;
 }

@@ -84,14 +84,19 @@ impl State {
         let path = format!("{}/{name}", folder.as_str()).parse().map_err(|r| self.refuse(r))?;
         let (mut view, known) = (self.views.of(thread), self.inodes.lock().seen_at(&path));
         let is_repeat = known.is_some();
-        let kind = match known {
-            Some(seen) if seen.number == view.stamp.number => Ok(seen.kind),
+        let kind = match &known {
+            Some(seen) if seen.number == view.stamp.number => Ok(seen.kind.clone()),
             known => {
-                let was_file = known.is_some_and(|seen| !seen.kind.is_folder());
+                let was_file = known.as_ref().is_some_and(|seen| !seen.kind.is_folder());
                 let look_up = self.views.look_up(&mut view, &path, was_file);
                 self.outages.ask((path.clone(), None), look_up).await
             }
         };
+        if let Some(folder) = known.filter(|it| it.kind.is_folder())
+            && let Some(refusal) = kind.as_ref().err().filter(|it| hides_a_name(it))
+        {
+            return Ok(self.as_last_seen(&folder, refusal));
+        }
         match kind.as_ref().err() {
             Some(refusal) if hides_a_name(refusal) => {
                 self.note_refused(thread, &path, refusal, &view).await
@@ -127,6 +132,17 @@ impl State {
             return Ok(((FileAttr { ino, ..attributes }, Duration::ZERO), Duration::ZERO));
         }
         Ok(((attributes, attributes_ttl), if may_keep { ttl } else { Duration::ZERO }))
+    }
+
+    /// Answers for a `folder` that cannot be looked at. At an error, older kernels would take it from
+    /// the programs that work in it, and detach what is mounted below it.
+    fn as_last_seen(&self, folder: &Seen, refusal: &Refusal) -> (Answer, Duration) {
+        self.refuse_call(refusal.clone(), false);
+        self.outages.on_passed(&folder.path, refusal);
+        let mut inodes = self.inodes.lock();
+        let attributes = inodes.attributes(folder);
+        inodes.refer(attributes.ino, folder, false);
+        ((attributes, Duration::ZERO), Duration::ZERO)
     }
 
     /// Gives `path`, which is `kind` in `view`, the date that it shows.
@@ -291,6 +307,7 @@ impl State {
         if self.has_read.load(Ordering::Relaxed) {
             self.history.on_last_read();
         }
+        self.history.finish();
     }
 
     pub fn refuse(&self, refusal: Refusal) -> Errno {

@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use countdown_content::{Source, Unserved, Wait};
+use countdown_host::Patience;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal};
-use tokio::task::spawn_blocking;
 
 use crate::ahead::Ahead;
 use crate::appointments::{Appointments, Duty};
 use crate::fetches::{Fetches, Sources, Subject};
 use crate::readers::{Reader, Readers};
+
+/// A read that waited much longer for the library would be told that its fetch goes on, and would stay.
+static LIBRARY: Patience = Patience::new(Duration::from_secs(1));
 
 pub struct Mirror {
     pub own: Arc<dyn Source>,
@@ -32,7 +36,7 @@ impl Mirror {
         let (own, asked) = (self.own.clone(), (terms.clone(), operation.clone()));
         let ask = move |wait| own.answer(&asked.0, &asked.1, wait, &mut Vec::new());
         let answered = match ask(Wait::No) {
-            Err(Unserved::WouldBlock) => spawn_blocking(move || ask(Wait::Yes)).await.ok(),
+            Err(Unserved::WouldBlock) => LIBRARY.run(move || Ok(ask(Wait::Yes))).await.ok(),
             answered => Some(answered),
         };
         let duty = |path| self.appointments.duty(terms.share, path);

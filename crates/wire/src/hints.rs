@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use futures::future::select_ok;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -29,6 +30,8 @@ struct Hints {
 struct Hinted {
     network: Arc<dyn Network>,
     home: Home,
+    /// As last read. They stand while the home's disk hangs.
+    hints: Mutex<Hints>,
 }
 
 impl Home {
@@ -41,7 +44,16 @@ impl Home {
 
     /// `network`, following the hints that [`Self::save_hints`] stores.
     pub fn with_hints(&self, network: Arc<dyn Network>) -> Arc<dyn Network> {
-        Arc::new(Hinted { network, home: self.clone() })
+        Arc::new(Hinted { network, home: self.clone(), hints: Mutex::default() })
+    }
+}
+
+impl Hinted {
+    fn hint_for(&self, device: DeviceId) -> Option<String> {
+        if let Some(hints) = self.home.load_if_quick(HINTS_FILE) {
+            *self.hints.lock() = hints;
+        }
+        self.hints.lock().addresses.get(&device).cloned()
     }
 }
 
@@ -65,8 +77,7 @@ impl Network for Hinted {
         rank: Rank,
         has_socket: &AtomicBool,
     ) -> io::Result<Connection> {
-        let mut hints: Hints = self.home.load(HINTS_FILE).ok().flatten().unwrap_or_default();
-        let hint = hints.addresses.remove(&endpoint.device).filter(|at| *at != endpoint.address);
+        let hint = self.hint_for(endpoint.device).filter(|at| *at != endpoint.address);
         let hint = hint.map(|address| Endpoint { device: endpoint.device, address });
         let dials =
             hint.iter().chain([endpoint]).map(|at| self.network.dial_watched(at, rank, has_socket));

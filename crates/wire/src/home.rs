@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use countdown_host::errands::Errands;
 use countdown_host::files;
 use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Position, Refusal};
@@ -21,6 +23,11 @@ const ROSTER_FILE: &str = "group.json";
 const SEEN_FILE: &str = "seen.json";
 const LEADER_FILE: &str = "leader.json";
 const NAMES_FILE: &str = "names.json";
+/// How long a process that ends waits for a slow disk to take what its links have learned.
+const LAST_WAIT: Duration = Duration::from_secs(3);
+
+/// What links keep in a home. They carry refills and revocations, which must not stop with its disk.
+static ERRANDS: Errands = Errands::new();
 
 /// A device's key, its group, and the folders of its roles.
 #[derive(Clone, Debug)]
@@ -172,6 +179,30 @@ impl Home {
         files::replace(&self.0.join(name), &encode(contents)?)
     }
 
+    /// To be called before the process ends.
+    pub fn finish_writes() {
+        ERRANDS.finish(LAST_WAIT);
+    }
+
+    /// Like [`Self::load`], but `None` for any failure, and if the disk hangs.
+    pub(crate) fn load_if_quick<T>(&self, name: &'static str) -> Option<T>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let home = self.clone();
+        ERRANDS.ask(move || home.load(name)).ok().flatten()
+    }
+
+    /// Has `store` replace the file `name`. If the disk hangs, that fails for now and is done later.
+    fn keep(
+        &self,
+        name: &'static str,
+        store: impl FnOnce(&Self, &str) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let home = self.clone();
+        ERRANDS.replace(self.0.join(name), move || store(&home, name))
+    }
+
     /// Stores a short record without fsync. It is one write of a fixed length, so that processes
     /// that share a home never mix theirs.
     fn jot<T: Serialize>(&self, name: &str, contents: &T) -> io::Result<()> {
@@ -184,33 +215,35 @@ impl Home {
 
 impl GroupStore for Home {
     fn kept_roster(&self) -> Option<Roster> {
-        self.roster().ok().flatten()
+        self.load_if_quick(ROSTER_FILE)
     }
 
     fn keep_roster(&self, roster: &Roster) -> io::Result<()> {
-        match self.roster() {
+        let roster = roster.clone();
+        self.keep(ROSTER_FILE, move |home, name| match home.roster() {
             // A restore has moved the home, and this link is from before.
             Ok(Some(kept)) if kept.group != roster.group => Ok(()),
-            _ => self.save_roster(roster),
-        }
+            _ => home.save(name, &roster),
+        })
     }
 
     fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()> {
-        self.jot(SEEN_FILE, &Seen { group, position })
+        self.keep(SEEN_FILE, move |home, name| home.jot(name, &Seen { group, position }))
     }
 
     fn keep_leader(&self, leader: DeviceId) -> io::Result<()> {
-        self.jot(LEADER_FILE, &Led { leader })
+        self.keep(LEADER_FILE, move |home, name| home.jot(name, &Led { leader }))
     }
 }
 
 impl NameStore for Home {
     fn kept_names(&self) -> KnownNames {
-        self.load::<Names>(NAMES_FILE).ok().flatten().map(|it| it.names).unwrap_or_default()
+        self.load_if_quick::<Names>(NAMES_FILE).map(|it| it.names).unwrap_or_default()
     }
 
     fn keep_names(&self, names: &KnownNames) -> io::Result<()> {
-        self.save(NAMES_FILE, &Names { names: names.clone() })
+        let names = Names { names: names.clone() };
+        self.keep(NAMES_FILE, move |home, name| home.save(name, &names))
     }
 }
 

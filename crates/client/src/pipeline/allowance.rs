@@ -107,7 +107,7 @@ impl Allowance {
         }
         let most = self.most(stake);
         let is_taken = self.staked < most
-            && match self.log.as_mut().map(|log| log.raise_to(self.staked + 1, most)) {
+            && match self.log.as_ref().map(|log| log.raise_to(self.staked + 1, most)) {
                 Some(Ok(is_left)) => is_left,
                 Some(Err(error)) => {
                     tracing::warn!(%error, "read-ahead is not recorded, so it will be shorter");
@@ -124,7 +124,7 @@ impl Allowance {
     pub fn give_back(&mut self, stake: Stake) {
         self.staked -= 1;
         self.staked_on_next_files -= u64::from(stake == Stake::NextFile);
-        self.log.iter_mut().for_each(|log| log.lower_to(self.staked));
+        self.log.iter().for_each(|log| log.lower_to(self.staked));
     }
 
     /// Like [`Self::take`], for a guess at `block`.

@@ -284,7 +284,12 @@ impl BlockReader {
                     Source::Whole(flight) => flight.await?.read(&range),
                     Source::Part => self.fetch_part(key, Some(entry), &range).await?.1.get(&range),
                     Source::Disk(slot) => {
-                        if let Some(bytes) = slot.read(in_block(&range)).await {
+                        let read = tokio::select! {
+                            biased;
+                            () = self.revoked() => return Err(Refusal::Revoked),
+                            read = slot.read(in_block(&range)) => read,
+                        };
+                        if let Some(bytes) = read {
                             return self.confirm().await.map(|()| bytes);
                         }
                         source = self.source(&key, entry, &range, is_scattered);

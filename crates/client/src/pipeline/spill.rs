@@ -3,7 +3,6 @@
 //! They go to slots of one file that has no name, so that nothing is left after a crash. The hashes
 //! of their stretches stay in memory, and whatever comes back from the disk is checked against them.
 
-use std::fs::File;
 use std::hash::Hash;
 use std::io;
 use std::ops::Range;
@@ -12,26 +11,32 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use countdown_host::Patience;
+use countdown_host::errands::KeptFile;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
 use crate::BLOCK_BYTES;
 use crate::cache::{Lru, lru};
+use crate::disk_cache::ERRANDS;
+use crate::timing::OVERDUE;
 
 /// What one hash covers, and so the least that is read.
 const STRETCH_BYTES: usize = 16 << 10;
 /// The file grows only while the disk has twice its size free, and this much more.
 const SPARE_BYTES: u64 = 64 << 20;
 
+/// The disk has as long as a peer, since to do without it costs units.
+static DISK: Patience = Patience::new(OVERDUE);
+
 /// Which block is in which slot. The least recently used makes room.
 pub(crate) struct Spill<K> {
-    file: Arc<File>,
+    file: Arc<KeptFile>,
     slots: Lru<K, Arc<Slot>>,
     most_slots: usize,
 }
 
 pub(crate) struct Slot {
-    file: Arc<File>,
+    file: Arc<KeptFile>,
     offset: u64,
     length: usize,
     state: Mutex<State>,
@@ -47,12 +52,12 @@ enum State {
 impl<K: Hash + Eq + Clone> Spill<K> {
     pub fn create(folder: &Path, most_bytes: u64) -> io::Result<Self> {
         countdown_host::files::private_folder(folder)?;
-        let file = Arc::new(tempfile::tempfile_in(folder)?);
+        let file = Arc::new(KeptFile::new(tempfile::tempfile_in(folder)?, &ERRANDS));
         Ok(Self { file, slots: lru(), most_slots: (most_bytes / BLOCK_BYTES) as usize })
     }
 
     pub fn get(&mut self, key: &K) -> Option<Arc<Slot>> {
-        self.slots.get(key).filter(|slot| !matches!(*slot.state.lock(), State::Lost)).cloned()
+        self.slots.get(key).filter(|slot| slot.can_be_read()).cloned()
     }
 
     /// Gives `bytes` a slot, from which they can be read at once. The caller must [`Slot::write`] it.
@@ -63,6 +68,9 @@ impl<K: Hash + Eq + Clone> Spill<K> {
         bytes: Bytes,
         must_stay: impl Fn(&K) -> bool,
     ) -> Option<Arc<Slot>> {
+        if DISK.is_stalled() {
+            return None;
+        }
         let end = self.slots.len() as u64 * BLOCK_BYTES;
         let offset = match self.slots.peek(&key) {
             Some(slot) => slot.offset,
@@ -79,24 +87,37 @@ impl<K: Hash + Eq + Clone> Spill<K> {
     }
 
     fn has_room(&self, size: u64) -> bool {
-        let free = rustix::fs::fstatvfs(&self.file).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
-        free >= 2 * size + SPARE_BYTES
+        let file = self.file.clone();
+        let disk = ERRANDS.ask(move || Ok(rustix::fs::fstatvfs(&**file)?));
+        disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize >= 2 * size + SPARE_BYTES)
     }
 }
 
 impl Slot {
+    fn can_be_read(&self) -> bool {
+        match *self.state.lock() {
+            State::Unwritten(_) => true,
+            State::Written(_) => !DISK.is_stalled(),
+            State::Lost => false,
+        }
+    }
+
     /// A failure costs only the unit to fetch the block again.
     pub async fn write(self: Arc<Self>) {
         let State::Unwritten(bytes) = self.state.lock().clone() else { return };
+        let slot = self.clone();
         let write = move || {
             let hashes = bytes.chunks(STRETCH_BYTES).map(blake3::hash).collect();
-            let written = self.file.write_all_at(&bytes, self.offset);
-            *self.state.lock() = written.map_or(State::Lost, |()| State::Written(hashes));
+            slot.file.write_all_at(&bytes, slot.offset)?;
+            *slot.state.lock() = State::Written(hashes);
+            Ok(())
         };
-        spawn_blocking(write).await.ok();
+        if DISK.run(write).await.is_err() {
+            *self.state.lock() = State::Lost;
+        }
     }
 
-    /// `None` if the disk has lost or altered them, or the slot has gone to another block.
+    /// `None` if the disk hangs, has lost or altered them, or the slot has gone to another block.
     pub async fn read(self: Arc<Self>, range: Range<usize>) -> Option<Bytes> {
         let state = self.state.lock().clone();
         let hashes = match state {
@@ -109,9 +130,9 @@ impl Slot {
             if checked.is_none() {
                 *self.state.lock() = State::Lost;
             }
-            checked
+            Ok(checked)
         };
-        spawn_blocking(read).await.ok()?
+        DISK.run(read).await.ok()?
     }
 
     fn read_checked(&self, range: Range<usize>, hashes: &[blake3::Hash]) -> Option<Bytes> {

@@ -19,7 +19,8 @@ pub struct Memory {
     pub roster_is_new: bool,
     /// The highest position that is known to be committed.
     pub seen: Position,
-    seen_kept: Instant,
+    /// The last that was stored, and when.
+    seen_kept: (Position, Instant),
     /// The first link's roster, as last taken over.
     inherited: Option<Roster>,
 }
@@ -32,7 +33,7 @@ impl Memory {
             roster_at: seen,
             roster_is_new: true,
             seen,
-            seen_kept: Instant::now(),
+            seen_kept: (seen, Instant::now()),
             inherited: None,
         }
     }
@@ -98,10 +99,12 @@ impl Memory {
     pub fn saw(&mut self, position: Position, must_keep: bool) {
         let now = Instant::now();
         self.seen = self.seen.max(position);
-        let keep = must_keep || now >= self.seen_kept + KEEP_SEEN_EVERY;
+        let (kept, kept_at) = self.seen_kept;
+        let keep = self.seen > kept && (must_keep || now >= kept_at + KEEP_SEEN_EVERY);
         let Some(store) = self.shared.store.as_ref().filter(|_| keep) else { return };
-        self.seen_kept = now;
-        if let Err(error) = store.keep_seen(self.shared.roster.lock().group, self.seen) {
+        self.seen_kept = (self.seen, now);
+        let group = self.shared.roster.lock().group;
+        if let Err(error) = store.keep_seen(group, self.seen) {
             tracing::debug!(%error, "cannot store the group's position");
         }
     }
