@@ -5,11 +5,12 @@
 //! one. The leader then has it sent again, which only a sender that still waits can do.
 //!
 //! A command that gives a role yields to any later one that ends it, and a setting to any later value.
-//! An ending yields only to its own device's later gift, so that no other device can hold it off.
+//! An ending yields to its own device's later gift. It yields to other devices' gifts only once, so that
+//! none of them can hold it off.
 
 use std::collections::BTreeMap;
 
-use countdown_model::command::Command;
+use countdown_model::command::{Command, RequestId};
 use countdown_model::team::TeamCommand::{self, AddManager, AddMember, DismissManager, TakeOut};
 use countdown_model::{DeviceId, Name, Position, Refusal};
 
@@ -36,6 +37,7 @@ enum Subject {
 }
 
 /// The least floor that each command needs, under one leader.
+#[derive(Default)]
 pub struct Fences {
     /// The leader does not know what was done before this position.
     epoch: Position,
@@ -45,6 +47,10 @@ pub struct Fences {
     all_ended: Position,
     /// When each device last gave each subject. Dropping one can only let a late command end access.
     given: BTreeMap<(DeviceId, Subject), Position>,
+    /// When any device last did.
+    last_given: BTreeMap<Subject, Position>,
+    /// The endings that have yielded to another device, by sender and nonce, with the floor that they need.
+    yielded: BTreeMap<(DeviceId, u64), Position>,
 }
 
 /// What one command does.
@@ -64,10 +70,26 @@ pub fn overtaken() -> Refusal {
 
 impl Fences {
     pub fn new(epoch: Position) -> Self {
-        Self { epoch, ended: BTreeMap::new(), all_ended: epoch, given: BTreeMap::new() }
+        Self { epoch, all_ended: epoch, ..Self::default() }
     }
 
-    pub fn least_floor(&self, changes: &Changes) -> Position {
+    /// The floor that the request `id` needs.
+    pub fn floor_for(&mut self, changes: &Changes, id: RequestId) -> Position {
+        let request = (changes.by, id.nonce);
+        let gifts = changes.ended.iter().filter_map(|it| self.last_given.get(it));
+        if let Some(gift) = gifts.max().filter(|it| id.floor < **it)
+            && self.yielded.len() < MAX_FENCES
+        {
+            self.yielded.entry(request).or_insert(*gift);
+        }
+        let least = self.least_floor(changes).max(self.yielded.get(&request).copied().unwrap_or(0));
+        if id.floor >= least {
+            self.yielded.remove(&request);
+        }
+        least
+    }
+
+    fn least_floor(&self, changes: &Changes) -> Position {
         let ended = |it: &Subject| self.ended.get(it).copied().unwrap_or(self.all_ended);
         let to_give = |it: &Subject| match it {
             Subject::Role { device, .. } => {
@@ -87,12 +109,14 @@ impl Fences {
         let replaced = given.iter().filter(|_| replaces).cloned();
         let ended = ended.into_iter().filter(|it| !matches!(it, Subject::Device(_)));
         self.ended.extend(ended.chain(replaced).map(|it| (it, position)));
+        self.last_given.extend(given.iter().map(|it| (it.clone(), position)));
         self.given.extend(given.into_iter().map(|it| ((by, it), position)));
         if self.ended.len() > MAX_FENCES {
             (self.ended, self.all_ended) = (BTreeMap::new(), position);
         }
         if self.given.len() > MAX_FENCES {
             self.given.clear();
+            self.last_given.clear();
         }
     }
 }
@@ -167,5 +191,22 @@ mod tests {
         (1..=MAX_FENCES).for_each(|n| fences.raise(end(1, names(n)), 20));
         assert_eq!((fences.least_floor(&add(names(0))), fences.ended.len()), (20, 0));
         assert_eq!(fences.least_floor(&end(2, names(0))), 5, "no flood holds off an ending");
+    }
+
+    #[test]
+    fn an_ending_yields_once_to_a_device_that_keeps_adding() {
+        let (team, device): (Name, Name) = ("farm".parse().unwrap(), "node".parse().unwrap());
+        let of = |by, command| Changes::of(DeviceId([by; 32]), &Command::Team(command), false);
+        let add = || of(1, AddMember { team: team.clone(), device: device.clone() });
+        let end = of(2, TakeOut { team: team.clone(), device: device.clone() });
+        let mut fences = Fences::new(5);
+        // The first copy comes twice, and then the sender's answer to being overtaken.
+        for (added, floor, least) in [(10, 7, 10), (20, 7, 10), (30, 10, 10)] {
+            fences.raise(add(), added);
+            assert_eq!(fences.floor_for(&end, RequestId { floor, nonce: 1 }), least);
+        }
+        assert!(fences.yielded.is_empty());
+        let flood = (0..=MAX_FENCES as u64).map(|nonce| RequestId { floor: 7, nonce });
+        assert_eq!(flood.map(|id| fences.floor_for(&end, id)).last(), Some(5));
     }
 }

@@ -220,7 +220,7 @@ impl Office {
         self.with_tenure("a command", |tenure| {
             let replaces_invitation = tenure.allocator.ledger().replaces_invitation(&command);
             let (position, changes) = (position(), Changes::of(by, &command, replaces_invitation));
-            let fence = tenure.fences.least_floor(&changes);
+            let fence = tenure.fences.floor_for(&changes, id);
             if id.floor < fence && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
                 // No floor will do until the fence is committed, so until then the grantor asks again.
                 if fence <= tenure.position {

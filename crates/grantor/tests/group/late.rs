@@ -94,19 +94,41 @@ fn settings_and_endings() -> Vec<[Command; 2]> {
     all
 }
 
+/// The reply to a removal of an owner whose floor is from before another device added it. With
+/// `is_second_copy`, it was sent again after an earlier such addition.
+async fn late_removal(is_second_copy: bool) -> Result<Reply, Refusal> {
+    let bed = bed_with_guest().await;
+    let owners = |add, remove| Command::ChangeOwners { share: name("reel"), add, remove };
+    let (add, remove) = (owners(vec![name("guest")], vec![]), owners(vec![], vec![name("guest")]));
+    let (_, other) = bed.named_peer(DeviceId([21; 32]), "other").await;
+    command(&bed.group, owners(vec![name("guest"), name("other")], vec![])).await;
+    let sent_now = || RequestId { floor: bed.grantors[0].0.status().applied, nonce: 1 };
+    let mut late = sent_now();
+    command(&other, add.clone()).await;
+    if is_second_copy {
+        assert_eq!(send_once(&bed, late, &remove).await, Ok(Reply::Overtaken));
+        late = sent_now();
+        command(&other, add).await;
+    }
+    let reply = send_once(&bed, late, &remove).await;
+    // A sender that still waits gets through, although it has not heard of the addition.
+    command(&bed.group, remove).await;
+    reply
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_removal_undoes_no_later_addition_by_another_device() {
+    assert_eq!(late_removal(false).await, Ok(Reply::Overtaken));
+}
+
 /// An open bug: see `journal/bugs/late-removal-undoes-anothers-addition.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the late removal took effect")]
-async fn a_late_removal_undoes_no_later_addition_by_another_device() {
-    let bed = bed_with_guest().await;
-    let owners = |add, remove| Command::ChangeOwners { share: name("reel"), add, remove };
-    let (_, other) = bed.named_peer(DeviceId([21; 32]), "other").await;
-    command(&bed.group, owners(vec![name("guest"), name("other")], vec![])).await;
-    let late = RequestId { floor: bed.grantors[0].0.status().applied, nonce: 1 };
-    command(&other, owners(vec![name("guest")], vec![])).await;
-
-    let reply = send_once(&bed, late, &owners(vec![], vec![name("guest")])).await;
-    assert!(!matches!(reply, Ok(Reply::Done(_))), "the late removal took effect");
+async fn nor_does_one_that_has_yielded_before() {
+    assert!(
+        !matches!(late_removal(true).await, Ok(Reply::Done(_))),
+        "the late removal took effect"
+    );
 }
 
 #[tokio::test(start_paused = true)]
