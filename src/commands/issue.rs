@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::Result;
 use countdown_client::{Capability, Client};
 use countdown_content::Measure;
-use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
 use countdown_model::following::NEWEST;
 use countdown_model::portal::Portal;
@@ -261,8 +260,9 @@ impl Grant {
         root: Option<Hash>,
         measure: Option<Measure>,
     ) -> Result<()> {
-        let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
-        require_not_lost(client, &self.share, root, scope).await?;
+        if self.wanted.dry_run {
+            client.require_not_lost(&self.share, root, issue.scope.clone()).await?;
+        }
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share.clone(), root, issue).await,
             None if self.follow => client.grant_following(self.share.clone(), issue).await,

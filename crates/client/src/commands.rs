@@ -10,6 +10,7 @@ use countdown_model::following::NEWEST;
 use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
 use countdown_model::mirror::{CopyReport, Finding};
 use countdown_model::query::Reach;
+use countdown_model::writing::Rights;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
@@ -159,9 +160,9 @@ impl Client {
     }
 
     /// Issues a capability for the share's newest version to each holder, in their order.
-    /// Refused if the grantors know that peers lack some of its paths in that version. No peer is asked:
-    /// `countdown_mirror::require_not_lost` does that, as the `grant` command does.
+    /// Refused if peers lack some of its paths in that version.
     pub async fn grant(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
+        Box::pin(self.require_not_lost(&share, None, issue.scope.clone())).await?;
         self.issuing_by_name(Command::Grant { share, issue, for_mirror: false }).await
     }
 
@@ -172,6 +173,10 @@ impl Client {
         root: Hash,
         issue: Issue,
     ) -> Result<Vec<CapId>, Refusal> {
+        if Rights::of(root).is_none() {
+            let named = (root != NEWEST).then_some(root);
+            Box::pin(self.require_not_lost(&share, named, issue.scope.clone())).await?;
+        }
         self.issuing_by_name(Command::GrantVersion { share, root, issue }).await
     }
 

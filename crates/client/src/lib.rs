@@ -41,6 +41,7 @@ mod invitation;
 mod listed;
 mod listing;
 mod look_ups;
+mod lost_files;
 mod manifest;
 pub mod misled;
 mod newest;

@@ -140,7 +140,8 @@ pub fn has_requests(home: &Home) -> bool {
 
 /// Any other refusal is the ledger's own, which is final.
 fn may_hide_an_effect(refusal: &Refusal) -> bool {
-    refusal.outcome() == Outcome::Unavailable && *refusal != Refusal::Unconfirmed
+    refusal.outcome() == Outcome::Unavailable
+        && !matches!(refusal, Refusal::Unconfirmed | Refusal::Unheld(_))
 }
 
 fn names_in(folder: &Path) -> Vec<RequestName> {

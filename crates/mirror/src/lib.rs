@@ -18,7 +18,6 @@ mod gc;
 mod holding;
 mod label;
 mod later_work;
-mod lost_files;
 mod manifests;
 mod offers;
 mod own_names;
@@ -51,7 +50,6 @@ pub use later_work::{
     ask_for_later_work, ask_one_for_later_work, ask_what_is_set_aside, find_later_work,
     has_names_of_later_work, roots_of_later_work,
 };
-pub use lost_files::require_not_lost;
 pub use offers::{OtherOffers, offer};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};

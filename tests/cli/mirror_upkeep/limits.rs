@@ -217,9 +217,7 @@ fn frames_that_a_small_home_has_confirmed_are_granted_after_their_job_has_left_a
     admin.refused(6, &grant(" --path lost"));
 }
 
-/// An open bug: see `journal/bugs/library-grants-lost-files.md`.
 #[test]
-#[should_panic = "a lost file was granted"]
 fn the_library_grants_no_file_that_the_command_refuses_as_lost() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("plate", 10)]);

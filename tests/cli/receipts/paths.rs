@@ -164,11 +164,11 @@ fn a_dismissed_mirror_that_returns_serves_no_target_of_a_revoked_link() {
 
 #[test]
 fn a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link() {
-    for revoker in ["peer-1", "admin"] {
+    for (revoker, mirror) in [("peer-1", None), ("agent-2", Some("admin"))] {
         let cluster = studio();
         let owner = cluster.device("peer-1");
         let grant = |how| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {how}"));
-        owner.ok("mirror add reel --to admin");
+        mirror.into_iter().for_each(|it| _ = owner.ok(&format!("mirror add reel --to {it}")));
         let [_, target, other] = ["latest", "v003 --follow", "v002 --follow"].map(grant);
         std::fs::remove_file(cluster.path("reel/latest")).unwrap();
         owner.ok("share reel --name reel");
@@ -176,6 +176,21 @@ fn a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link() {
         cluster.agent(1).refused(4, &format!("cat {target} v003/p.1.exr"));
         cluster.agent(1).bytes(&format!("cat {other} v002/p.1.exr"));
     }
+}
+
+/// An open bug: see `journal/bugs/deleted-links-target-is-spared.md`.
+#[test]
+#[should_panic = "the target was spared with exit 0"]
+fn so_it_is_by_a_device_that_can_list_no_version_with_the_link() {
+    let cluster = studio();
+    let owner = cluster.device("peer-1");
+    let grant = |how| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {how}"));
+    let [_, target] = ["latest", "v003 --follow"].map(grant);
+    std::fs::remove_file(cluster.path("reel/latest")).unwrap();
+    owner.ok("share reel --name reel");
+    let revoked = cluster.admin().run("revoke --share reel --path latest").code;
+    let read = cluster.agent(1).run(&format!("cat {target} v003/p.1.exr")).code;
+    assert!((revoked, read) != (0, 0), "the target was spared with exit 0");
 }
 
 /// Only `peer-2` still has the first version, and only its `mirrored` paths. There `hero` led to

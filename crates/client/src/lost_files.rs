@@ -3,46 +3,48 @@
 //! The ledger sees no files. It does not know what was pruned after a backup, which files a publisher of
 //! one part has, or which of the others a mirror had fetched before their source was lost.
 
-use countdown_client::Client;
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::{Check, FileMarks};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use futures::{StreamExt, stream};
 
-use crate::upkeep::publisher;
+use crate::Client;
 
 /// Each answer may list every file of the version.
 const PEERS_AT_ONCE: usize = 16;
 
-/// Refuses a grant of `scope` in the version `root`, or else in the newest, if the peers on which the
-/// ledger counts for it say that they lack some.
-pub async fn require_not_lost(
-    client: &Client,
-    name: &Name,
-    root: Option<Hash>,
-    scope: Scope,
-) -> Result<(), Refusal> {
-    let share = &client.share(name.clone()).await?;
-    let newest = share.newest.root;
-    let is_lost = if root.is_some_and(|root| root != newest) || share.ended {
-        false
-    } else if share.unconfirmed.is_some() {
-        let is_held = |it: &KeptVersion| it.root == newest && it.mirrors > 0;
-        root.is_some()
-            && !client.kept_versions(name.clone()).await?.iter().any(is_held)
-            && publisher_lacks(client, share, scope, None).await
-    } else {
-        (share.publisher_has_part || share.has_lost_a_source)
-            && is_rest_lost(client, share, scope).await?
-    };
-    if !is_lost {
-        return Ok(());
+impl Client {
+    /// Refuses a grant of `scope` in the version `root`, or else in the newest, if the peers on which the
+    /// ledger counts for it say that they lack some. Each grant does this.
+    pub async fn require_not_lost(
+        &self,
+        name: &Name,
+        root: Option<Hash>,
+        scope: Option<Scope>,
+    ) -> Result<(), Refusal> {
+        let share = &self.share(name.clone()).await?;
+        let (newest, scope) = (share.newest.root, scope.unwrap_or_else(Scope::everything));
+        let is_lost = if root.is_some_and(|root| root != newest) || share.ended {
+            false
+        } else if share.unconfirmed.is_some() {
+            let is_held = |it: &KeptVersion| it.root == newest && it.mirrors > 0;
+            root.is_some()
+                && !self.kept_versions(name.clone()).await?.iter().any(is_held)
+                && publisher_lacks(self, share, scope, None).await
+        } else {
+            (share.publisher_has_part || share.has_lost_a_source)
+                && is_rest_lost(self, share, scope).await?
+        };
+        if !is_lost {
+            return Ok(());
+        }
+        Err(Refusal::Unheld(format!(
+            "no peer holds all of those paths in version {} of `{name}`; share its latest files again",
+            share.number
+        )))
     }
-    Err(Refusal::Unheld(format!(
-        "no peer holds all of those paths in version {} of `{name}`; share its latest files again",
-        share.number
-    )))
 }
 
 /// A mirror's appointment stands for its copy only while nothing says that it cannot finish that.
@@ -66,6 +68,12 @@ async fn is_rest_lost(client: &Client, share: &ShareView, scope: Scope) -> Resul
     })
 }
 
+async fn publisher(client: &Client, share: &ShareView) -> Option<Endpoint> {
+    let device =
+        client.devices(true).await.ok()?.into_iter().find(|it| it.name == share.publisher)?;
+    Some(Endpoint { device: device.id, address: device.ways? })
+}
+
 /// False if it does not answer.
 async fn publisher_lacks(
     client: &Client,
@@ -74,7 +82,7 @@ async fn publisher_lacks(
     except: Option<Scope>,
 ) -> bool {
     let check = Check::Readable { root: share.newest.root, scope, except };
-    let publisher = publisher(client, share).await.ok();
+    let publisher = publisher(client, share).await;
     client.check_copy(publisher.as_ref(), &share.name, check).await == Ok(None)
 }
 
@@ -85,7 +93,7 @@ async fn all_lack_a_file(
     mirrors: &[Appointment],
     check: Check,
 ) -> bool {
-    let publisher = publisher(client, share).await.ok();
+    let publisher = publisher(client, share).await;
     let peers = [&publisher].into_iter().chain(mirrors.iter().map(|it| &it.endpoint));
     let asked = peers.map(|at| client.check_copy(at.as_ref(), &share.name, check.clone()));
     let mut answers = stream::iter(asked).buffer_unordered(PEERS_AT_ONCE);
