@@ -97,7 +97,7 @@ impl World {
             let member = self.net.endpoint(self.machines[index].host);
             pending.call = Some(self.holders.runtime.spawn(async move {
                 match adding {
-                    true => countdown_grantor::add(&group, member).await,
+                    true => countdown_grantor::add(&group, member).await.map(drop),
                     false => countdown_grantor::remove(&group, member.device).await,
                 }
             }));
