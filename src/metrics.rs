@@ -77,6 +77,8 @@ impl Listener {
             let service = service_fn(|request| respond(request.uri().path().into()));
             let connection = http1::Builder::new()
                 .keep_alive(false)
+                // A probe such as `nc -N` closes its sending side after its request.
+                .half_close(true)
                 .serve_connection(TokioIo::new(stream), service);
             // A scraper that hangs up or stalls harms only its own scrape.
             tokio::select! {

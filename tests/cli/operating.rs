@@ -163,6 +163,19 @@ fn status_names_the_leader_and_silent_peers_and_works_with_no_majority() {
 }
 
 #[test]
+fn health_answers_a_probe_that_closes_its_sending_side() {
+    let cluster = Cluster::new();
+    let (_grantor, address) = monitored(&cluster, "grantor-1", "grantor run");
+    for _ in 0..50 {
+        let (mut probe, mut response) = (TcpStream::connect(&address).unwrap(), String::new());
+        probe.write_all(b"GET /health HTTP/1.0\r\n\r\n").unwrap();
+        probe.shutdown(std::net::Shutdown::Write).unwrap();
+        probe.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.0 "), "{response}");
+    }
+}
+
+#[test]
 fn metrics_count_reads_and_health_follows_the_majority() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 1)]);
