@@ -71,4 +71,9 @@ impl Client {
     pub async fn record_sent(&self, files: Vec<SentFile>) -> Result<(), Refusal> {
         self.plain(Command::RecordSent(files)).await
     }
+
+    /// Like [`Self::record_sent`], for files of which some bytes may not have left.
+    pub async fn record_unconfirmed(&self, files: Vec<SentFile>) -> Result<(), Refusal> {
+        self.plain(Command::RecordUnconfirmed(files)).await
+    }
 }

@@ -67,10 +67,18 @@ impl Ledger {
     fn push_out(&mut self, number: u64) {
         let row = self.queued_row(number);
         // One capability can have any number of top-ups, deliveries and members, so those would be a way to flood.
-        use AuditAction::{Delivered, LeavesAdded, LeavesTakenBack, ShutOut, TakenBack, ToppedUp};
+        use AuditAction::{
+            Delivered, LeavesAdded, LeavesTakenBack, ShutOut, TakenBack, ToppedUp, Unconfirmed,
+        };
         let recurs = matches!(
             row.action,
-            ToppedUp | LeavesAdded | TakenBack | LeavesTakenBack | Delivered | ShutOut
+            ToppedUp
+                | LeavesAdded
+                | TakenBack
+                | LeavesTakenBack
+                | Delivered
+                | Unconfirmed
+                | ShutOut
         );
         let Some((id, issue)) = row.cap.filter(|_| !recurs) else {
             return self.drop_row(number);

@@ -237,7 +237,10 @@ impl Ledger {
             Command::MakeLink { cap, secret_hash, label } => {
                 self.make_link(call, *cap, *secret_hash, label)
             }
-            Command::RecordSent(files) => self.record_sent(call, files),
+            Command::RecordSent(files) => self.record_sent(call, files, AuditAction::Delivered),
+            Command::RecordUnconfirmed(files) => {
+                self.record_sent(call, files, AuditAction::Unconfirmed)
+            }
             Command::StartRun { previous, location, address } => {
                 self.start_run(call, *previous, *location, address)
             }

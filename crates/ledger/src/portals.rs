@@ -51,13 +51,23 @@ impl Ledger {
             return Err(Refusal::BadInput(fault.into()));
         }
         self.links.add(id, secret_hash, label.into());
-        self.record_link(call, slot, LinkRow { label: label.into(), sent: None });
+        self.record_link(
+            call,
+            AuditAction::Linked,
+            slot,
+            LinkRow { label: label.into(), sent: None },
+        );
         Ok(Done::Ok)
     }
 
     /// A link may have been revoked since its last byte left. What is no link of the caller's is left
     /// out, so that it cannot hold up the rest.
-    pub(crate) fn record_sent(&mut self, call: &Call, files: &[SentFile]) -> Result<Done, Refusal> {
+    pub(crate) fn record_sent(
+        &mut self,
+        call: &Call,
+        files: &[SentFile],
+        action: AuditAction,
+    ) -> Result<Done, Refusal> {
         if files.len() > FILES_PER_CALL {
             return Err(Refusal::over_limit("files in one report", FILES_PER_CALL));
         }
@@ -67,7 +77,7 @@ impl Ledger {
                 && self.caps[slot].holder == call.by
                 && !self.link_rows.has(file)
             {
-                self.record_link(call, slot, LinkRow { label, sent: Some(file.clone()) });
+                self.record_link(call, action, slot, LinkRow { label, sent: Some(file.clone()) });
             }
         }
         Ok(Done::Ok)
@@ -87,8 +97,7 @@ impl Ledger {
         rows
     }
 
-    fn record_link(&mut self, call: &Call, slot: Slot, details: LinkRow) {
-        let action = details.sent.as_ref().map_or(AuditAction::Linked, |_| AuditAction::Delivered);
+    fn record_link(&mut self, call: &Call, action: AuditAction, slot: Slot, details: LinkRow) {
         self.link_rows.add(call.by, self.audit.next_row(), details);
         self.record(self.row_about(call, action, slot, 0));
     }

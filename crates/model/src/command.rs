@@ -202,6 +202,8 @@ pub enum Command {
     DelegateOfKind { parent: CapId, issue: Issue, pooled: bool, pin: bool, writes: bool },
     /// Like `TopUp`, or with `leaves` like `AddLeaves`. Any `units` must be of the capability's kind.
     TopUpOfKind { cap: CapId, units: u64, leaves: Option<u32>, writes: bool },
+    /// Like `RecordSent`, for files of which the portal cannot tell whether some bytes have left.
+    RecordUnconfirmed(Vec<SentFile>),
 }
 
 impl Command {

@@ -617,6 +617,8 @@ pub enum AuditAction {
     Drew,
     /// A member lost the use of a capability that its team holds, and had no live leaf of it.
     ShutOut,
+    /// Like `Delivered`, but some bytes were on their way when a reply was cut off.
+    Unconfirmed,
 }
 
 /// Why a peer is not told the root of a version.

@@ -89,6 +89,7 @@ impl Outgoing {
                     let file = &rest.source.file;
                     words::log(file.capability().id(), file.path(), &refusal);
                     rest.source.download.iter().for_each(|it| it.fail(&refusal));
+                    rest.unsent.cut_reply_short().await;
                     Err(refusal)
                 }
             }
@@ -102,6 +103,7 @@ impl Outgoing {
             let Some(next) = self.next_stretch().await? else { return Ok(None) };
             self.current = next;
         }
+        self.unsent.flushed().await;
         self.source.confirm().await?;
         let Stretch { offset, bytes } = &mut self.current;
         let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));

@@ -11,20 +11,31 @@ use countdown_client::Client;
 use countdown_host::files;
 use countdown_model::portal::{FILES_PER_CALL, SentFile};
 use countdown_model::{Outcome, Refusal};
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::spawn_blocking;
 
 const RETRY: Duration = Duration::from_secs(1);
 
+/// A file for the audit trail.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub file: SentFile,
+    /// Whether it is whole only with bytes that may not have left.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
+}
+
 /// Its queue needs no bound: while the group takes no report, it gives peers no units either.
 pub struct Outbox {
     folder: PathBuf,
-    queue: UnboundedSender<SentFile>,
+    queue: UnboundedSender<Report>,
 }
 
 pub struct Reporter {
     folder: PathBuf,
-    queue: UnboundedReceiver<SentFile>,
+    queue: UnboundedReceiver<Report>,
     client: Client,
 }
 
@@ -39,7 +50,7 @@ impl Outbox {
     }
 
     /// The file is written in place and not synced, so that it takes microseconds and outlasts a kill.
-    pub fn post(&self, sent: SentFile) {
+    pub fn post(&self, sent: Report) {
         let kept = files::private_folder(&self.folder)
             .and_then(|()| fs::write(place(&self.folder, &sent), serde_json::to_vec(&sent)?));
         if let Err(error) = kept {
@@ -53,21 +64,34 @@ impl Reporter {
     pub async fn run(mut self) -> Infallible {
         let mut batch = Vec::new();
         while self.queue.recv_many(&mut batch, FILES_PER_CALL).await > 0 {
-            let reported = until_available(|| self.client.record_sent(batch.clone())).await;
-            let places = Vec::from_iter(batch.drain(..).map(|sent| place(&self.folder, &sent)));
-            match reported {
-                Ok(()) => {
-                    _ = spawn_blocking(move || places.iter().for_each(|it| _ = fs::remove_file(it)))
-                }
-                Err(refusal) => tracing::warn!("deliveries are kept for the next start: {refusal}"),
+            for alike in batch.chunk_by(|one, next| one.is_unconfirmed == next.is_unconfirmed) {
+                self.report(alike).await;
             }
+            batch.clear();
         }
         std::future::pending().await
     }
+
+    async fn report(&self, alike: &[Report]) {
+        let record = || async {
+            let files = alike.iter().map(|it| it.file.clone()).collect();
+            match alike[0].is_unconfirmed {
+                true => self.client.record_unconfirmed(files).await,
+                false => self.client.record_sent(files).await,
+            }
+        };
+        let places = Vec::from_iter(alike.iter().map(|sent| place(&self.folder, sent)));
+        match until_available(record).await {
+            Ok(()) => {
+                _ = spawn_blocking(move || places.iter().for_each(|it| _ = fs::remove_file(it)))
+            }
+            Err(refusal) => tracing::warn!("deliveries are kept for the next start: {refusal}"),
+        }
+    }
 }
 
-fn place(folder: &Path, sent: &SentFile) -> PathBuf {
-    folder.join(format!("{:016x}.json", sent.id))
+fn place(folder: &Path, sent: &Report) -> PathBuf {
+    folder.join(format!("{:016x}.json", sent.file.id))
 }
 
 /// Repeats `call` for as long as the group is unavailable.

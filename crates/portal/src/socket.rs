@@ -1,9 +1,10 @@
 //! Tells how much of each reply has left the machine. The HTTP server does not say so.
 
+use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use countdown_host::tcp::{is_full, unsent_bytes};
 use parking_lot::Mutex;
@@ -15,6 +16,8 @@ use crate::deliveries::Tally;
 
 /// TLS adds less than one byte to this many.
 const BYTES_PER_OVERHEAD: u64 = 64;
+/// More than the headers that may come before a chunk, in the reply and in a range of several.
+const HEADER_BYTES: u64 = 2 << 10;
 
 /// What one connection has yet to send. Clones share it.
 #[derive(Clone, Default)]
@@ -26,27 +29,28 @@ struct Queue {
     current: Option<Tally>,
     /// Those that it has all of.
     given: Vec<Tally>,
-    /// At least this many of their bytes are in the buffers of the server and of TLS.
-    buffered: u64,
-    /// Whether the log has some of those as held.
-    is_held: bool,
+    /// The length of the chunk that the buffers of the server and of TLS may hold some of. The server
+    /// gets one at a time, so that the error in what has left does not add up.
+    unflushed: u64,
+    /// What the kernel has taken since the server got that chunk.
+    written: u64,
+    /// Whether the current reply is to end as soon as all that it was given has left.
+    is_refused: bool,
+    /// The body that waits for a flush.
+    waiting: Option<Waker>,
 }
 
 impl Queue {
-    /// Logs what waits for a full socket, so that a portal which is killed now does not count it.
-    fn hold(&mut self) {
-        if let Some(last) = self.current.as_ref().or(self.given.last()) {
-            last.hold(self.buffered);
-            self.is_held = true;
-        }
+    /// The least and the most of the files' bytes that the process still holds.
+    fn buffered(&self) -> [u64; 2] {
+        let Self { unflushed, written, .. } = *self;
+        let most = (unflushed + HEADER_BYTES).saturating_sub(without_overhead(written));
+        [unflushed.saturating_sub(written), most.min(unflushed)]
     }
+}
 
-    /// Must come before each write.
-    fn release(&mut self) {
-        if std::mem::take(&mut self.is_held) {
-            self.current.iter().chain(&self.given).for_each(|tally| tally.hold(0));
-        }
-    }
+fn without_overhead(bytes: u64) -> u64 {
+    bytes - bytes / BYTES_PER_OVERHEAD
 }
 
 impl Unsent {
@@ -54,11 +58,30 @@ impl Unsent {
         self.0.lock().current = Some(tally);
     }
 
-    /// The server is about to be given `length` bytes of the file, from `offset`.
+    /// Waits until the server has written all that it was given.
+    pub async fn flushed(&self) {
+        poll_fn(|cx| {
+            let mut queue = self.0.lock();
+            if queue.unflushed == 0 && !queue.is_refused {
+                return Poll::Ready(());
+            }
+            queue.waiting = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// The server, which has [flushed](Self::flushed), is about to be given `length` bytes from `offset`.
     pub fn add(&self, offset: u64, length: u64) {
         let mut queue = self.0.lock();
         queue.current.iter().for_each(|tally| tally.add(offset..offset + length));
-        queue.buffered += length;
+        (queue.unflushed, queue.written) = (length, 0);
+    }
+
+    /// Ends the reply once all that the server was given has left, so that it counts to the byte.
+    pub async fn cut_reply_short(&self) {
+        self.0.lock().is_refused = true;
+        self.flushed().await;
     }
 
     pub fn end_reply(&self) {
@@ -100,13 +123,19 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        let Queue { current, mut given, buffered, .. } = std::mem::take(&mut *self.unsent.0.lock());
-        // Unless the viewer is gone, the kernel goes on sending what it holds.
+        let queue = std::mem::take(&mut *self.unsent.0.lock());
+        let ([least, most], Queue { current, mut given, .. }) = (queue.buffered(), queue);
+        let Ok(queued) = unsent_bytes(&self.tcp) else { return };
+        // Unless the viewer is gone, the kernel goes on sending what it holds, until the viewer goes.
         let is_gone = self.tcp.peer_addr().is_err();
-        let discarded = if is_gone { unsent_bytes(&self.tcp).unwrap_or(0) } else { 0 };
-        match buffered + discarded - discarded / BYTES_PER_OVERHEAD {
-            0 => given.into_iter().for_each(Tally::complete),
-            lost => current.or(given.pop()).into_iter().for_each(|last| last.cut_off(lost)),
+        let discarded =
+            if is_gone { without_overhead(queued).saturating_sub(HEADER_BYTES) } else { 0 };
+        let (least, most) = (least + discarded, most + queued);
+        if most == 0 {
+            given.drain(..).for_each(Tally::complete);
+        }
+        if let Some(last) = current.or_else(|| given.pop()) {
+            last.cut_off(least, most - least);
         }
     }
 }
@@ -131,13 +160,8 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.unsent.0.lock().release();
-        let Poll::Ready(written) = Pin::new(&mut self.tcp).poll_write_vectored(cx, slices)? else {
-            self.unsent.0.lock().hold();
-            return Poll::Pending;
-        };
-        let buffered = &mut self.unsent.0.lock().buffered;
-        *buffered = buffered.saturating_sub(written as u64);
+        let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(cx, slices))?;
+        self.unsent.0.lock().written += written as u64;
         Poll::Ready(Ok(written))
     }
 
@@ -147,9 +171,19 @@ impl AsyncWrite for Socket {
 
     /// The server and TLS flush only once they have written all that they hold.
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        if !self.unsent.0.lock().given.is_empty() {
+        let mut queue = self.unsent.0.lock();
+        queue.unflushed = 0;
+        if queue.is_refused || !queue.given.is_empty() {
             ready!(self.poll_sent(cx))?;
-            self.unsent.0.lock().given.drain(..).for_each(Tally::complete);
+            queue.given.drain(..).for_each(Tally::complete);
+        }
+        if std::mem::take(&mut queue.is_refused)
+            && let Some(refused) = queue.current.take()
+        {
+            refused.cut_off(0, 0);
+        }
+        if let Some(body) = queue.waiting.take() {
+            body.wake();
         }
         Poll::Ready(Ok(()))
     }

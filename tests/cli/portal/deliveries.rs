@@ -1,10 +1,8 @@
 //! A `delivered` row stands for one whole file that has left the portal's machine.
 
-use std::io::Read;
-
 use rustix::process::Signal;
 
-use super::{Link, Portal};
+use super::{Link, Portal, skip_head};
 use crate::common::{Cluster, MIB, Ran, eventually};
 
 /// Asks for a file with a small window, and reads only its start. It hangs up once the portal's kernel
@@ -76,30 +74,30 @@ fn downloads_in_parts_get_a_row_each_however_their_parts_are_ordered() {
 }
 
 #[test]
-fn bytes_that_a_killed_portal_still_held_count_for_no_delivery() {
+fn no_byte_counts_for_a_delivery_that_was_on_its_way_when_the_portal_or_the_viewer_ended() {
     let cluster = Cluster::new();
     cluster.share(&[("cut", 20 * MIB), ("last", 1)]);
     let mut portal = Portal::start(&cluster);
-    let is_stalled = || {
-        let log = std::fs::read_to_string(cluster.path("homes/agent-1/portal/sent.jsonl")).unwrap();
-        let last = serde_json::from_str::<serde_json::Value>(log.lines().last()?).ok()?;
-        (last["Held"]["bytes"].as_u64()? > 0).then_some(())
-    };
-    let (link, mut viewer) = eventually("the portal is killed between two writes", || {
+    for signal in [Some(Signal::KILL), Some(Signal::TERM), None] {
         let link = portal.link("--reads 100");
-        let viewer = portal.stall(&link, "cut");
-        eventually("the socket is full", is_stalled);
-        portal.process.end(Signal::KILL);
-        let stalled = is_stalled();
-        portal.restart(Signal::KILL);
-        stalled.map(|()| (link, viewer))
-    });
-    let mut reply = Vec::new();
-    _ = viewer.read_to_end(&mut reply);
-    let got = reply.len() - reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap() - 4;
-    // What is taken back errs by the reply's headers.
-    link.get("cut", &["-r", &format!("{}-", got + 1000)]);
-    assert_eq!(delivered(&link), ["last"]);
-    link.get("cut", &["-r", &format!("{got}-{}", got + 999)]);
-    link.deliveries_up_to("cut");
+        let viewer = skip_head(portal.stall(&link, "cut"));
+        // A peek makes no room for what the portal's kernel still holds.
+        let peek = || viewer.peek(&mut vec![0; 20 * MIB]).unwrap();
+        let port = format!(":{:04X} ", viewer.local_addr().unwrap().port());
+        let got = eventually("the viewer's window is shut", || {
+            let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+            // The timer 4 probes a window of nothing.
+            let is_probing =
+                |row: &str| row.contains(&format!("{port}01 ")) && row.contains(" 04:");
+            sockets.lines().any(is_probing).then(peek)
+        });
+        signal.into_iter().for_each(|signal| portal.restart(signal));
+        let got = got.max(peek());
+        drop(viewer);
+        link.get("cut", &["-r", &format!("{}-", got + 1)]);
+        link.files_up_to(&["unconfirmed"], "cut");
+        assert_eq!(delivered(&link), ["last"], "{signal:?}");
+        link.get("cut", &["-r", &format!("0-{got}")]);
+        link.deliveries_up_to("cut");
+    }
 }

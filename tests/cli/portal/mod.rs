@@ -102,9 +102,18 @@ impl Link<'_> {
 
     /// Those in the audit, once `last` is the last of them.
     fn deliveries_up_to(&self, last: &str) -> Vec<Value> {
+        self.files_up_to(&["delivered"], last)
+    }
+
+    /// The same, for the rows with these `actions`.
+    fn files_up_to(&self, actions: &[&str], last: &str) -> Vec<Value> {
         eventually("the delivery is recorded", || {
             let rows = self.cluster.admin().json(&format!("audit {}", self.id));
-            let rows = rows.as_array().unwrap().iter().filter(|it| it["action"] == "delivered");
+            let rows = rows
+                .as_array()
+                .unwrap()
+                .iter()
+                .filter(|it| actions.iter().any(|action| it["action"] == *action));
             let files = Vec::from_iter(rows.map(|row| row["file"].clone()));
             (files.last()?["path"] == last).then_some(files)
         })
@@ -326,7 +335,7 @@ fn a_download_that_is_cut_off_in_mid_reply_and_resumed_is_recorded_once() {
         link.run("top-up --reads 100");
         bytes.extend(link.get(name, &["-C", &bytes.len().to_string()]).body);
         assert!(bytes == noise(name, 20 * MIB), "{name}: the bytes differ");
-        link.deliveries_up_to(name);
+        link.files_up_to(&["delivered", "unconfirmed"], name);
     }
     let _abandoned = portal.stall(&link, "abandoned");
     portal.restart(Signal::KILL);
@@ -336,9 +345,13 @@ fn a_download_that_is_cut_off_in_mid_reply_and_resumed_is_recorded_once() {
     }
     link.get("last", &[]);
 
-    let files = link.deliveries_up_to("last");
-    let told = Vec::from_iter(files.iter().map(|it| it["path"].as_str().unwrap()));
-    assert_eq!(told, [&names[..], &["last"]].concat());
+    let told = |actions| {
+        let files = link.files_up_to(actions, "last");
+        Vec::from_iter(files.iter().map(|it| it["path"].as_str().unwrap().to_owned()))
+    };
+    assert_eq!(told(&["delivered", "unconfirmed"]), [&names[..], &["last"]].concat());
+    // A stop leaves bytes unsure only if the socket was full by then.
+    assert!(matches!(&*told(&["delivered"]).join(" "), "used-up last" | "used-up stopped last"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// For each offset at which that count changes, by how much.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Layers(BTreeMap<u64, i64>);
 
 impl Layers {

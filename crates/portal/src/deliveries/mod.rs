@@ -2,7 +2,8 @@
 //!
 //! Each chunk is logged before it leaves. So however a reply or the portal ends, the viewer has no
 //! byte that the sums lack, and a download that it resumes is recorded. A reply that is cut off takes
-//! back what is known not to have left.
+//! back what is known not to have left. Bytes of which that is not known are *unsure*: a file that is
+//! whole only with them is reported as unconfirmed.
 
 mod layers;
 mod log;
@@ -31,6 +32,8 @@ pub struct Tally {
     deliveries: Arc<Deliveries>,
     reply: u64,
     is_complete: bool,
+    /// How many of its last bytes may not have left.
+    unsure: u64,
 }
 
 impl Deliveries {
@@ -65,7 +68,7 @@ impl Deliveries {
         let file = File { key: Hash(key.into()), link, path, hash: entry.hash, bytes: entry.size };
         let reply = rand::random();
         self.note(Event::Began { reply, file, sent: Default::default() });
-        Tally { deliveries: self.clone(), reply, is_complete: false }
+        Tally { deliveries: self.clone(), reply, is_complete: false, unsure: u64::MAX }
     }
 
     fn note(&self, event: Event) {
@@ -84,28 +87,25 @@ impl Tally {
         self.deliveries.note(Event::Sending { reply: self.reply, chunk });
     }
 
-    /// The last `bytes` that the server was given stay in this process until the next call.
-    pub fn hold(&self, bytes: u64) {
-        self.deliveries.note(Event::Held { reply: self.reply, bytes });
-    }
-
-    /// The last `bytes` that the server was given will never leave.
-    pub fn cut_off(self, bytes: u64) {
-        self.deliveries.note(Event::Unsent { reply: self.reply, bytes });
+    /// Of the last bytes that the server was given, `lost` will never leave, and `unsure` before those may not.
+    pub fn cut_off(mut self, lost: u64, unsure: u64) {
+        self.deliveries.note(Event::Unsent { reply: self.reply, bytes: lost });
+        self.unsure = unsure;
     }
 
     /// The whole reply has left the machine.
     pub fn complete(mut self) {
-        self.is_complete = true;
+        (self.is_complete, self.unsure) = (true, 0);
     }
 }
 
 impl Drop for Tally {
     fn drop(&mut self) {
-        let Self { reply, is_complete, .. } = *self;
+        let Self { reply, is_complete, unsure, .. } = *self;
         self.deliveries.note(Event::Ended {
             reply,
             is_complete,
+            unsure,
             unix_ms: unix_ms(SystemTime::now()),
         });
     }

@@ -9,6 +9,7 @@ use lru::LruCache;
 use serde::{Deserialize, Serialize};
 
 use super::layers::Layers;
+use crate::outbox::Report;
 
 /// Files of which some parts have been sent.
 const MAX_BEGUN: usize = 16_384;
@@ -18,11 +19,18 @@ const MAX_EDGES: usize = 1 << 20;
 pub struct Sums {
     /// The replies that are under way, by their random ids.
     open: BTreeMap<u64, (File, Ranges)>,
-    /// How many bytes of some of those were last [held](Event::Held).
-    held: BTreeMap<u64, u64>,
     /// What ended replies have sent and no delivery has used, by [`File::key`].
-    begun: LruCache<Hash, Layers>,
+    begun: LruCache<Hash, Parts>,
     edges: usize,
+}
+
+/// Those of one file.
+#[derive(Default)]
+struct Parts {
+    /// What may have left, and no report has used.
+    all: Layers,
+    /// What has left, and no confirmed report has used. So unsure bytes never take a delivery's parts.
+    sure: Layers,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,20 +60,23 @@ pub enum Event {
         reply: u64,
         bytes: u64,
     },
-    /// The reply's last bytes wait for the socket. None of them leaves before the next such event.
-    Held {
-        reply: u64,
-        bytes: u64,
-    },
+    /// Only release 0.7 wrote this.
+    Held {},
     Ended {
         reply: u64,
         is_complete: bool,
+        /// How many of its last bytes may not have left.
+        #[serde(default)]
+        unsure: u64,
         unix_ms: u64,
     },
     /// Stands for replies that ended before the log was last rewritten.
     Parts {
         key: Hash,
         sent: Ranges,
+        /// If not the same.
+        #[serde(default)]
+        sure: Option<Ranges>,
     },
 }
 
@@ -75,38 +86,31 @@ pub struct Ranges(Vec<Range<u64>>);
 
 impl Sums {
     pub fn new() -> Self {
-        Self {
-            open: BTreeMap::new(),
-            held: BTreeMap::new(),
-            begun: LruCache::unbounded(),
-            edges: 0,
-        }
+        Self { open: BTreeMap::new(), begun: LruCache::unbounded(), edges: 0 }
     }
 
     /// Gives the delivery that `event` completes. No byte counts for two deliveries.
-    pub fn apply(&mut self, event: Event) -> Option<SentFile> {
+    pub fn apply(&mut self, event: Event) -> Option<Report> {
         match event {
             Event::Began { reply, file, sent } => _ = self.open.insert(reply, (file, sent)),
             Event::Sending { reply, chunk } => self.open.get_mut(&reply)?.1.add(chunk),
-            Event::Unsent { reply, bytes } => {
-                self.held.remove(&reply);
-                self.open.get_mut(&reply)?.1.take_back(bytes);
+            Event::Unsent { reply, bytes } => self.open.get_mut(&reply)?.1.take_back(bytes),
+            Event::Held {} => {}
+            Event::Parts { key, sent, sure } => {
+                self.change(key, |parts| parts.add(&sent, sure.as_ref().unwrap_or(&sent)));
             }
-            Event::Held { reply, bytes } => _ = self.held.insert(reply, bytes),
-            Event::Parts { key, sent } => self.change(key, |all| all.add(&sent.0)),
-            Event::Ended { reply, is_complete, unix_ms } => {
-                return self.end(reply, is_complete, unix_ms);
+            Event::Ended { reply, is_complete, unsure, unix_ms } => {
+                return self.end(reply, is_complete, unsure, unix_ms);
             }
         }
         None
     }
 
-    /// The events that end every open reply after a kill at `unix_ms`.
+    /// The events that end every open reply after a kill at `unix_ms`. The kernel went on sending
+    /// until the viewer hung up, and nothing tells how far it got.
     pub fn ends_at_a_kill(&self, unix_ms: u64) -> Vec<Event> {
-        let unsent = self.held.iter().map(|(&reply, &bytes)| Event::Unsent { reply, bytes });
-        let ended =
-            self.open.keys().map(|&reply| Event::Ended { reply, is_complete: false, unix_ms });
-        unsent.chain(ended).collect()
+        let end = |&reply| Event::Ended { reply, is_complete: false, unsure: u64::MAX, unix_ms };
+        self.open.keys().map(end).collect()
     }
 
     /// The fewest events that give these sums.
@@ -114,36 +118,44 @@ impl Sums {
         let parts = self.begun.iter().rev();
         let open = self.open.clone().into_iter();
         parts
-            .map(|(key, sent)| Event::Parts { key: *key, sent: Ranges(sent.ranges()) })
+            .map(|(key, Parts { all, sure })| {
+                let sure = (sure != all).then(|| Ranges(sure.ranges()));
+                Event::Parts { key: *key, sent: Ranges(all.ranges()), sure }
+            })
             .chain(open.map(|(reply, (file, sent))| Event::Began { reply, file, sent }))
-            .chain(self.held.iter().map(|(&reply, &bytes)| Event::Held { reply, bytes }))
     }
 
-    fn end(&mut self, id: u64, is_complete: bool, unix_ms: u64) -> Option<SentFile> {
-        self.held.remove(&id);
+    fn end(&mut self, id: u64, is_complete: bool, unsure: u64, unix_ms: u64) -> Option<Report> {
         let (File { key, link, path, hash, bytes }, mut sent) = self.open.remove(&id)?;
         tracing::debug!("link {link} has sent bytes {:?} of `{path}`", sent.0);
+        let mut sure = sent.clone();
+        sure.take_back(unsure);
         // Nobody knows to the byte how much a cut-off reply has delivered. A viewer that
         // resumes fetches what is missing, so only the end of the file needs a complete reply.
         if !is_complete {
-            sent.truncate(bytes.saturating_sub(1));
+            [&mut sent, &mut sure].into_iter().for_each(|it| it.truncate(bytes.saturating_sub(1)));
         }
         let mut alone = Layers::default();
         alone.add(&sent.0);
         let in_parts = !(is_complete && alone.take_whole(bytes));
+        let mut is_unconfirmed = false;
         if in_parts {
             sent.0.first()?;
-            let is_whole = self.change(key, |all| {
-                all.add(&sent.0);
-                all.take_whole(bytes)
+            let [may_be_whole, is_whole] = self.change(key, |parts| {
+                parts.add(&sent, &sure);
+                [parts.all.take_whole(bytes), parts.sure.take_whole(bytes)]
             });
-            is_whole.then_some(())?;
+            if !may_be_whole && !is_whole {
+                return None;
+            }
+            is_unconfirmed = !is_whole;
         }
-        Some(SentFile { id, link, path, hash, bytes, in_parts, unix_ms })
+        let file = SentFile { id, link, path, hash, bytes, in_parts, unix_ms };
+        Some(Report { file, is_unconfirmed })
     }
 
     /// Changes one file's sums, and then forgets the oldest files beyond the bounds.
-    fn change<T>(&mut self, key: Hash, change: impl FnOnce(&mut Layers) -> T) -> T {
+    fn change<T>(&mut self, key: Hash, change: impl FnOnce(&mut Parts) -> T) -> T {
         let mut all = self.begun.pop(&key).unwrap_or_default();
         self.edges -= all.edges();
         let result = change(&mut all);
@@ -157,6 +169,17 @@ impl Sums {
             self.edges -= oldest.edges();
         }
         result
+    }
+}
+
+impl Parts {
+    fn add(&mut self, sent: &Ranges, sure: &Ranges) {
+        self.all.add(&sent.0);
+        self.sure.add(&sure.0);
+    }
+
+    fn edges(&self) -> usize {
+        self.all.edges().max(self.sure.edges())
     }
 }
 
@@ -187,6 +210,17 @@ mod tests {
 
     /// Whether one reply with `chunk` of a file of 100 bytes delivers it, and if so whether in parts.
     fn reply(sums: &mut Sums, chunk: Range<u64>, is_complete: bool) -> Option<bool> {
+        let report = report(sums, chunk, is_complete, 0)?;
+        assert!(!report.is_unconfirmed);
+        Some(report.file.in_parts)
+    }
+
+    fn report(
+        sums: &mut Sums,
+        chunk: Range<u64>,
+        is_complete: bool,
+        unsure: u64,
+    ) -> Option<Report> {
         let (key, link, path) = (Hash([0; 32]), "0".repeat(16).parse().unwrap(), SharePath::root());
         let file = File { key, link, path, hash: key, bytes: 100 };
         sums.apply(Event::Began { reply: 1, file, sent: Ranges::default() });
@@ -194,7 +228,34 @@ mod tests {
         // The log may be rewritten at any time.
         let earlier = std::mem::replace(sums, Sums::new());
         earlier.events().for_each(|event| assert_eq!(sums.apply(event), None));
-        sums.apply(Event::Ended { reply: 1, is_complete, unix_ms: 0 }).map(|sent| sent.in_parts)
+        sums.apply(Event::Ended { reply: 1, is_complete, unsure, unix_ms: 0 })
+    }
+
+    #[test]
+    fn unsure_bytes_make_only_an_unconfirmed_report_and_take_no_part_of_a_delivery() {
+        let sums = &mut Sums::new();
+        assert_eq!(report(sums, 0..60, false, 20), None);
+        assert!(report(sums, 41..100, true, 0).unwrap().is_unconfirmed);
+        assert_eq!(reply(sums, 90..100, true), None);
+        assert_eq!(reply(sums, 40..41, true), Some(true));
+    }
+
+    #[test]
+    fn the_log_and_the_outbox_of_a_killed_release_0_7_are_read() {
+        let hash = "0".repeat(64);
+        let file = format!(r#""link":"{:016}","path":"cut","hash":"{hash}","bytes":100"#, 0);
+        let log = [
+            format!(r#"{{"Parts":{{"key":"{hash}","sent":[{{"start":0,"end":30}}]}}}}"#),
+            format!(r#"{{"Began":{{"reply":7,"file":{{"key":"{hash}",{file}}},"sent":[]}}}}"#),
+            r#"{"Sending":{"reply":7,"chunk":{"start":30,"end":60}}}"#.into(),
+            r#"{"Held":{"reply":7,"bytes":5}}"#.into(),
+            r#"{"Ended":{"reply":7,"is_complete":true,"unix_ms":1}}"#.into(),
+        ];
+        let sums = &mut Sums::new();
+        log.iter().for_each(|line| _ = sums.apply(serde_json::from_str(line).unwrap()));
+        assert_eq!(reply(sums, 60..100, true), Some(true));
+        let posted = format!(r#"{{"id":{},{file},"in_parts":false,"unix_ms":1}}"#, u64::MAX);
+        assert!(!serde_json::from_str::<Report>(&posted).unwrap().is_unconfirmed);
     }
 
     #[test]
