@@ -1,6 +1,6 @@
 # `/health` does not answer a probe that closes its sending side
 
-Area: operating. State: fixed.
+Area: serving. State: fixed.
 
 ## Found by
 

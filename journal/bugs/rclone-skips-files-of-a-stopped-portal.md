@@ -1,6 +1,6 @@
 # `rclone copy` exits 0 without the files whose HEAD got no answer
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ rclone drops each name whose HEAD fails, also if the connection is refused.
 
 ## Fix
 
-None is possible in the server, which is not running. `rclone copy --http-no-head` sends no HEAD, and fails. It then knows no sizes or times, so the guide does not use it.
+rclone now lists [by WebDAV](../webdav-for-rclone.md), and `:http:` is refused. The next request after the listing is a GET, whose failure rclone reports.
 
 ## Test
 
-`scripts/known-bugs/assorted/rclone-skips-files-of-a-stopped-portal.py` is expected to fail.
+`a_sync_fails_and_deletes_nothing_if_the_portal_stops_after_the_listing` in `tests/cli/portal/rclone.rs`.

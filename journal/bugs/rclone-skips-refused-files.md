@@ -1,6 +1,6 @@
 # `rclone copy` exits 0 without the files that a link refused
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -18,7 +18,9 @@ rclone sends a HEAD for each name on a page, and drops the name if that fails. `
 
 ## Fix
 
-None. The server can keep a name in rclone's listing only by giving it a size, and it does not know that of a refused file. A redirect of the refused HEAD to a stand-in was built, and the script passed.
+rclone now lists [by WebDAV](../webdav-for-rclone.md), which sends no HEAD, and `:http:` is refused. Scripts that use it must change.
+
+Under `:http:` there was no fix. The server can keep a name in rclone's listing only by giving it a size, and it does not know that of a refused file. A redirect of the refused HEAD to a stand-in was built, and the script passed.
 
 | Tried | Result |
 |---|---|
@@ -31,4 +33,4 @@ None. The server can keep a name in rclone's listing only by giving it a size, a
 
 ## Test
 
-`scripts/known-bugs/clients/rclone-skips-refused-files.py` is expected to fail.
+`a_count_that_runs_out_spoils_no_copy_of_rclones_and_a_top_up_ends_the_refusal` in `tests/cli/portal/rclone.rs`.

@@ -197,7 +197,7 @@ impl Contents {
         let mut measure = self.measure(&scope).await?;
         if is_link {
             let entries = self.entries_within(&scope).await?;
-            measure.reads = pass_of_link(&entries, measure.reads - measure.blocks);
+            measure.reads = pass_of_link(&entries, measure.reads - measure.blocks)?;
         }
         Ok(measure)
     }

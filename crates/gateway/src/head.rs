@@ -1,7 +1,6 @@
 //! The status and headers of a reply with a file, and which bytes its body needs. It reads none.
 
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
@@ -102,9 +101,9 @@ impl FileRequest<'_> {
         };
         let mut sent = Sent::of(entry);
         if self.moves {
-            sent.date = sent.date.max(history.date_after_others(sent.content));
+            sent = history.dated_after_others(sent);
         }
-        let unchanged = sent.date.map(|date| SystemTime::UNIX_EPOCH + Duration::from_secs(date));
+        let unchanged = sent.time();
         let since = precondition::unmodified_since(headers);
         let has_changed = since.is_some() && since < unchanged;
         let failed = has_changed.then_some(StatusCode::PRECONDITION_FAILED);
@@ -140,11 +139,8 @@ impl FileRequest<'_> {
         let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
         let length = [(header::CONTENT_LENGTH, Piece::length(&pieces))];
         let mut head = (status, common, AppendHeaders(fields), length, ()).into_response();
-        // An HTTP date starts in 1970.
-        if entry.attributes.modified.is_some_and(|modified| modified.0 >= 0)
-            && let Some(unchanged) = unchanged
-        {
-            head.headers_mut().typed_insert(LastModified::from(unchanged));
+        if let Some(modified) = sent.last_modified(entry) {
+            head.headers_mut().typed_insert(LastModified::from(modified));
         }
         Ok(Head::Before(head.map(drop), pieces))
     }
@@ -172,7 +168,7 @@ impl FileRequest<'_> {
         }
     }
 
-    /// Whether the reader may have taken the file's size from a HEAD of other bytes, at this URL.
+    /// Whether the reader may have taken the file's size from a listing or a HEAD of other bytes.
     fn stops_at_an_old_size(&self, history: &History, reader: Reader, sent: Sent) -> bool {
         let mut ranges = self.wanted.iter().flat_map(|it| it.within(u64::MAX));
         self.moves
@@ -193,7 +189,7 @@ impl FileRequest<'_> {
         is_unaccounted: bool,
     ) -> Result<bool, Refusal> {
         let share = capability.terms().await?.share;
-        if let Err(error) = self.parts.write(share, self.path, sent).await {
+        if let Err(error) = self.parts.write(share, [(self.path, sent)]).await {
             tracing::warn!("a download of `{}` cannot be recorded on the disk: {error}", self.path);
             // An earlier process may have failed to record the reader's part in the same way.
             if is_unaccounted {

@@ -26,21 +26,24 @@ mod precondition;
 mod range;
 mod refusal;
 mod resuming;
+mod routes;
 mod shared;
 mod tools;
 mod versions;
 mod viewings;
+mod webdav;
 
 /// The rules of HTTP that any server of a capability's files needs. The portal has them too.
 pub mod http {
     pub use crate::guard::{confine, decode_path, is_loopback, split_secret};
     pub use crate::head::{FileRequest, Head, Piece};
-    pub use crate::listing::{encode_name, refuse_folder_as_file};
+    pub use crate::listing::{encode_name, none_if_broken};
     pub use crate::parts::PartsRecord;
     pub use crate::range::Wanted;
     pub use crate::refusal::reply as refusal_reply;
-    pub use crate::tools::is_rclone;
+    pub use crate::routes::{Circle, Route};
     pub use crate::viewings::Viewings;
+    pub use crate::webdav::{ALLOWED, Propfind, is_propfind, page_refusal};
 }
 
 use std::io;
@@ -49,6 +52,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
@@ -65,6 +69,7 @@ use crate::parts::PartsRecord;
 use crate::shared::Shared;
 use crate::versions::{Choice, Versions};
 use crate::viewings::Viewings;
+use crate::webdav::{ALLOWED, Propfind, is_propfind};
 
 /// Each holds a socket and its buffers.
 const MAX_RESPONSES: usize = 1_024;
@@ -102,7 +107,7 @@ impl Gateway {
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
         let (players, opened, versions) = (Players::new(), Opened::new(), Versions::new());
         let parts = PartsRecord::new(blocks.capability().cache_dir().map(|it| it.join("parts")));
-        let viewings = Viewings::default();
+        let (parts, viewings) = (Arc::new(parts), Viewings::default());
         let shared =
             Shared { blocks, secret, responses, players, opened, parts, versions, viewings };
         Ok(Self { listener, base_url, shared, allows_other: false })
@@ -116,7 +121,7 @@ impl Gateway {
     /// Records in `folder`, and not in the client's cache, which bytes were sent. Without that
     /// record a resumed download can join two versions, so it must outlast the readers' parts.
     pub fn record_parts_in(mut self, folder: PathBuf) -> Self {
-        self.shared.parts = PartsRecord::new(Some(folder));
+        self.shared.parts = Arc::new(PartsRecord::new(Some(folder)));
         self
     }
 
@@ -138,22 +143,28 @@ async fn respond(
     ConnectInfo(caller): ConnectInfo<Caller>,
     request: Request,
 ) -> Response {
-    let request = request.into_parts().0;
-    let mut response = admit(&shared, caller, &request).await.unwrap_or_else(refusal::reply);
+    let (request, body) = request.into_parts();
+    let mut response = admit(&shared, caller, &request, body).await.unwrap_or_else(refusal::reply);
     guard::confine(response.headers_mut());
     response
 }
 
-async fn admit(shared: &Shared, caller: Caller, request: &Parts) -> Result<Response, Refusal> {
+async fn admit(
+    shared: &Shared,
+    caller: Caller,
+    request: &Parts,
+    body: Body,
+) -> Result<Response, Refusal> {
     let path = guard::admit(request, &shared.secret)?;
     caller.verdict.inspect_err(|refusal| tracing::warn!("a request was refused: {refusal}"))?;
-    if !matches!(request.method, Method::GET | Method::HEAD) {
+    if !matches!(request.method, Method::GET | Method::HEAD) && !is_propfind(&request.method) {
         let refusal = refusal::reply(Refusal::BadInput("the gateway is read-only".into()));
-        let allow = [(header::ALLOW, "GET, HEAD")];
+        let allow = [(header::ALLOW, ALLOWED)];
         return Ok((StatusCode::METHOD_NOT_ALLOWED, allow, refusal).into_response());
     }
     let choice = shared.versions.choice(&shared.blocks, request)?;
-    let mut response = answer(shared, &choice, path, request).await.unwrap_or_else(refusal::reply);
+    let mut response =
+        answer(shared, &choice, path, request, body).await.unwrap_or_else(refusal::reply);
     choice.tell(response.headers_mut());
     Ok(response)
 }
@@ -163,10 +174,22 @@ async fn answer(
     choice: &Choice<'_>,
     path: SharePath,
     request: &Parts,
+    body: Body,
 ) -> Result<Response, Refusal> {
     let permit = shared.responses.clone().try_acquire_owned().map_err(|_| {
         Refusal::Unavailable(format!("the gateway has {MAX_RESPONSES} replies open; try later"))
     })?;
+    if is_propfind(&request.method) {
+        let asked = match Propfind::read(request, body, path).await {
+            Ok(asked) => asked,
+            Err(refusal) => return Ok(*refusal),
+        };
+        let capability = shared.blocks.capability();
+        let moves = capability.follows().await? && capability.version().is_none();
+        let record = (shared.parts.clone(), capability.terms().await?.share);
+        let asked = asked.recording_in(moves.then_some(record));
+        return choice.answer(|blocks| listing::properties(blocks, &asked)).await;
+    }
     let untagged = |reply| precondition::untagged(&request.headers, reply);
     match request.uri.query().unwrap_or("") {
         "" => file::reply(shared, choice, path, None, request, permit).await,

@@ -1,18 +1,20 @@
-//! Folders and entries: JSON for programs, and a page for browsers.
+//! Folders and entries: JSON for programs, a page for browsers, and XML for rclone.
 
 use std::fmt::{Display, Write};
 
 use axum::Json;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, Method, header};
+use axum::http::{HeaderValue, header};
 use axum::response::{Html, IntoResponse, Redirect, Response};
-use countdown_client::{BlockReader, Described, Entry, Kind, Listed};
-use countdown_model::{Refusal, SharePath, escape};
+use countdown_client::{BlockReader, Capability, Described, Entry, FileEntry, Kind, Listed};
+use countdown_model::{Outcome, Refusal, SharePath, escape};
 use html_escape::encode_safe;
+use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
-use crate::tools::is_rclone;
+use crate::routes::Route;
+use crate::webdav::{self, Propfind};
 
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
@@ -74,8 +76,10 @@ pub async fn folder(
 ) -> Result<Response, Refusal> {
     let accept = request.headers.get(header::ACCEPT).map(HeaderValue::as_bytes);
     let wants_a_page = accept.is_some_and(|accept| accept.starts_with(b"text/html"));
-    refuse_folder_as_file(request, path)?;
-    if !wants_a_page && !is_rclone(&request.headers) {
+    if let Some(refusal) = webdav::page_refusal(request) {
+        return Ok(refusal);
+    }
+    if !wants_a_page {
         return list(blocks, path).await;
     }
     // The page's links are relative.
@@ -89,14 +93,59 @@ pub async fn folder(
     }
 }
 
-/// Fails if rclone has taken the folder `path` for a file, as it does a symbolic link to one. It
-/// would save the listing under that name, and succeed.
-pub fn refuse_folder_as_file(request: &Parts, path: &SharePath) -> Result<(), Refusal> {
-    let Parts { headers, method, uri, .. } = request;
-    if is_rclone(headers) && method == Method::GET && !uri.path().ends_with('/') {
-        return Err(Refusal::BadInput(format!("`{path}` is a folder; end its URL with a slash")));
+/// The reply to a `PROPFIND`.
+pub async fn properties(blocks: BlockReader, asked: &Propfind) -> Result<Response, Refusal> {
+    blocks.confirm().await?;
+    let (capability, links) = (blocks.capability(), &Mutex::new(Vec::new()));
+    let stat = |path: SharePath| async move {
+        let found = match capability.stat(&path).await {
+            Ok(Kind::Link(_)) => Err(Refusal::IsLink(path)),
+            found => found.map(|kind| (path, kind)),
+        };
+        if let Err(Refusal::IsLink(link)) = &found {
+            links.lock().push(link.clone());
+        }
+        found
+    };
+    let folder = match capability.following(asked.path(), stat).await {
+        Ok((_, Kind::File(file))) => return Ok(asked.file_reply(file).await),
+        Ok((folder, _)) => folder,
+        Err(refusal) => return asked.broken_link_reply(refusal),
+    };
+    let mut text = asked.start();
+    if asked.wants_entries() {
+        let Listed::Folder { entries, .. } = capability.list(&folder).await? else {
+            return Err(Refusal::Corrupt(folder));
+        };
+        if let Err(circle) = Route(&links.lock()).check(&folder, &entries) {
+            return Ok(circle.into_response());
+        }
+        let mut files = Vec::new();
+        for entry in entries.iter() {
+            files.push(file_of(capability, &folder, entry).await?);
+        }
+        text += &asked.entries(&entries, &files).await?;
     }
-    Ok(())
+    Ok(Propfind::reply(text + Propfind::END))
+}
+
+/// The file that `entry` of `folder` is or leads to, if any.
+async fn file_of(
+    capability: &Capability,
+    folder: &SharePath,
+    entry: &Entry,
+) -> Result<Option<FileEntry>, Refusal> {
+    let Kind::Link(_) = entry.kind else { return Ok(entry.kind.file()) };
+    let found = capability.resolve(&folder.join(&entry.name)?).await;
+    found.map(|(_, kind)| kind.file()).or_else(none_if_broken)
+}
+
+/// `None` if a symbolic link was refused as it leads to nothing that the capability shows.
+pub fn none_if_broken<T>(refusal: Refusal) -> Result<Option<T>, Refusal> {
+    match refusal.outcome() {
+        Outcome::NotFound | Outcome::BadInput => Ok(None),
+        _ => Err(refusal),
+    }
 }
 
 impl<'a> Row<'a> {

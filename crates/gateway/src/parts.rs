@@ -3,13 +3,14 @@
 //! A reader's part outlasts the server that sent it, so this record does too. It only grows.
 //! A row is synced before its file is sent.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use countdown_model::{ShareId, SharePath};
+use futures::{StreamExt, TryStreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -17,6 +18,8 @@ use tokio::task::spawn_blocking;
 use crate::resuming::{History, Part, Sent};
 
 const MAX_REMEMBERED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+/// The files that one listing syncs at a time.
+const SYNCS_AT_ONCE: usize = 16;
 /// No file has a later time, so a later date is the end of a torn row.
 const MAX_DATE: u64 = 1 << 34;
 const PART_TAGS: [(Part, Field); 3] =
@@ -52,41 +55,50 @@ impl PartsRecord {
         fs::remove_dir_all(other)
     }
 
-    /// It reads the disk each time, as other processes add to the record too.
     pub(crate) async fn history(&self, share: ShareId, path: &SharePath) -> History {
-        let keys @ [own, _] = keys(share, path);
-        let mut all =
-            Vec::from_iter(self.unwritten.lock().get(&own).into_iter().flatten().copied());
-        if let Some(top) = &self.folder {
-            let files = keys.map(|key| file_for(top, key));
-            let rows = move |file: &PathBuf| {
-                read(file).map_or(vec![Sent::UNKNOWN], |bytes| decode(&bytes, own))
-            };
-            let stored = spawn_blocking(move || files.iter().flat_map(rows).collect()).await;
-            all.extend(stored.unwrap_or(vec![Sent::UNKNOWN]));
-        }
-        History(all)
+        self.histories(share, std::slice::from_ref(path)).await.remove(0)
     }
 
-    /// Makes it durable that `sent` goes to a reader of `path`.
+    /// It reads the disk each time, as other processes add to the record too.
+    pub(crate) async fn histories(&self, share: ShareId, paths: &[SharePath]) -> Vec<History> {
+        let keys = Vec::from_iter(paths.iter().map(|path| keys(share, path)));
+        let mut stored = Some(HashMap::new());
+        if let Some(top) = self.folder.clone() {
+            let keys = keys.clone();
+            stored = spawn_blocking(move || read_rows(&top, &keys)).await.ok();
+        }
+        let unwritten = self.unwritten.lock();
+        let history = |[own, _]: &[Field; 2]| {
+            let mut all = stored
+                .as_mut()
+                .map_or(vec![Sent::UNKNOWN], |it| it.remove(own).unwrap_or_default());
+            all.extend(unwritten.get(own).into_iter().flatten());
+            History(all)
+        };
+        keys.iter().map(history).collect()
+    }
+
+    /// Makes it durable that each of `all` goes to a reader of its path.
     pub(crate) async fn write(
         &self,
         share: ShareId,
-        path: &SharePath,
-        sent: Sent,
+        all: impl IntoIterator<Item = (&SharePath, Sent)>,
     ) -> io::Result<()> {
         let Some(top) = self.folder.clone() else {
-            self.remember(share, path, sent);
+            all.into_iter().for_each(|(path, sent)| self.remember(share, path, sent));
             return Ok(());
         };
-        let own = key(share, path);
-        if self.synced.lock().contains(&encode(own, sent)) && self.unwritten.lock().is_empty() {
-            return Ok(());
+        let mut by_file = BTreeMap::<PathBuf, Vec<Row>>::new();
+        for row in all.into_iter().map(|(path, sent)| encode(key(share, path), sent)) {
+            if !self.synced.lock().contains(&row) || !self.unwritten.lock().is_empty() {
+                by_file.entry(file_for(&top, row[0])).or_default().push(row);
+            }
         }
-        self.add(file_for(&top, own), encode(own, sent)).await?;
+        let files = stream::iter(by_file).map(Ok);
+        files.try_for_each_concurrent(SYNCS_AT_ONCE, |(file, rows)| self.add(file, rows)).await?;
         // The disk works, so it can take what it has refused.
         while let Some((key, sent)) = self.any_unwritten()
-            && self.add(file_for(&top, key), encode(key, sent)).await.is_ok()
+            && self.add(file_for(&top, key), vec![encode(key, sent)]).await.is_ok()
         {
             let mut unwritten = self.unwritten.lock();
             if unwritten.get_mut(&key).is_some_and(|all| all.remove(&sent) && all.is_empty()) {
@@ -105,17 +117,36 @@ impl PartsRecord {
         self.unwritten.lock().iter().find_map(|(key, all)| Some((*key, *all.iter().next()?)))
     }
 
-    /// Syncs also if the file has the `row`, as the process that wrote it may have yet to.
-    async fn add(&self, file: PathBuf, row: Row) -> io::Result<()> {
+    /// Syncs also if the file has the `rows`, as the process that wrote them may have yet to.
+    async fn add(&self, file: PathBuf, rows: Vec<Row>) -> io::Result<()> {
         let write = move || {
-            let row = row.as_flattened();
-            let is_stored = read(&file)?.rchunks(row.len()).any(|stored| stored == row);
-            append(&file, if is_stored { &[] } else { row })
+            let mut lacking = BTreeSet::from_iter(rows.iter().map(|row| row.as_flattened()));
+            read(&file)?.rchunks(size_of::<Row>()).for_each(|stored| _ = lacking.remove(stored));
+            append(&file, &Vec::from_iter(lacking).concat()).map(|()| rows)
         };
-        spawn_blocking(write).await??;
-        self.synced.lock().put(row, ());
+        let rows = spawn_blocking(write).await??;
+        rows.into_iter().for_each(|row| _ = self.synced.lock().put(row, ()));
         Ok(())
     }
+}
+
+/// What the record in `top` has of the paths with these [`keys`]. It reads each file once.
+fn read_rows(top: &Path, keys: &[[Field; 2]]) -> HashMap<Field, Vec<Sent>> {
+    let mut by_file = BTreeMap::<PathBuf, BTreeSet<Field>>::new();
+    for both @ [own, _] in keys {
+        both.iter()
+            .for_each(|key| _ = by_file.entry(file_for(top, *key)).or_default().insert(*own));
+    }
+    let mut all = HashMap::<Field, Vec<Sent>>::new();
+    for (file, keys) in by_file {
+        let keys = Vec::from_iter(keys);
+        let rows = match read(&file) {
+            Ok(bytes) => decode(&bytes, &keys),
+            Err(_) => keys.into_iter().map(|key| (key, Sent::UNKNOWN)).collect(),
+        };
+        rows.into_iter().for_each(|(key, sent)| all.entry(key).or_default().push(sent));
+    }
+    all
 }
 
 fn key(share: ShareId, path: &SharePath) -> Field {
@@ -143,18 +174,22 @@ fn encode(key: Field, Sent { content, date, part, size }: Sent) -> Row {
     ]
 }
 
-/// The rows that have `key`. They may start at any byte, as a torn write shifts those after it.
-fn decode(bytes: &[u8], key: Field) -> Vec<Sent> {
-    let starts = bytes.windows(key.len()).enumerate().filter(|(_, field)| *field == key);
+/// The rows that have one of the sorted `keys`. They may start at any byte, as a torn write shifts
+/// those after it.
+fn decode(bytes: &[u8], keys: &[Field]) -> Vec<(Field, Sent)> {
+    let keys = Vec::from_iter(keys.iter().copied().map(u64::from_be_bytes));
+    let is_wanted = |field: &Field| keys.binary_search(&u64::from_be_bytes(*field)).is_ok();
+    let starts = bytes.array_windows().enumerate().filter(|(_, field)| is_wanted(field));
     let rows = starts.filter_map(|(start, _)| {
-        let [_, content, rest @ ..] = bytes[start..].as_chunks().0 else { return None };
-        Some(match rest {
+        let [key, content, rest @ ..] = bytes[start..].as_chunks().0 else { return None };
+        let sent = match rest {
             [tag, date, size, ..] if let Some(tag) = PART_TAGS.iter().find(|it| it.1 == *tag) => {
                 let date = Some(u64::from_le_bytes(*date)).filter(|date| *date <= MAX_DATE);
                 Sent { content: *content, date, part: tag.0, size: u64::from_le_bytes(*size) }
             }
             _ => Sent { content: *content, ..Sent::UNKNOWN },
-        })
+        };
+        Some((*key, sent))
     });
     rows.collect()
 }
@@ -189,8 +224,8 @@ mod tests {
         let (key, old) = ([9; 8], Sent { content: [1; 8], ..Sent::UNKNOWN });
         let [first, torn, last] = [1, 2, 3].map(|byte| encode(key, sent(byte)).concat());
         for length in 0..torn.len() {
-            let found = decode(&[&first[..16], &torn[..length], &last].concat(), key);
-            assert!(found.contains(&old) && found.contains(&sent(3)), "{length}");
+            let found = decode(&[&first[..16], &torn[..length], &last].concat(), &[key]);
+            assert!(found.contains(&(key, old)) && found.contains(&(key, sent(3))), "{length}");
         }
     }
 }

@@ -3,6 +3,8 @@
 //! `curl -C -`, `wget -c` and rclone send only a `Range`, and a server cannot tell one reader from
 //! another. So once a device has sent two contents of one path, it refuses such ranges there.
 
+use std::time::{Duration, SystemTime};
+
 use countdown_client::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
 
@@ -58,6 +60,15 @@ impl Sent {
         let content = std::array::from_fn(|place| entry.hash.0[place]);
         Self { content, date: Some(seconds.max(0) as u64), part: Part::Bytes, size: entry.size }
     }
+
+    pub fn time(self) -> Option<SystemTime> {
+        self.date.map(|date| SystemTime::UNIX_EPOCH + Duration::from_secs(date))
+    }
+
+    /// The date that a reader of `entry` is told. An HTTP date starts in 1970.
+    pub fn last_modified(self, entry: FileEntry) -> Option<SystemTime> {
+        self.time().filter(|_| entry.attributes.modified.is_some_and(|modified| modified.0 >= 0))
+    }
 }
 
 impl Reader {
@@ -71,10 +82,11 @@ impl Reader {
 }
 
 impl History {
-    /// A date later than any that other contents were sent with. An owner can change a file within
-    /// a second, or date it back.
-    pub fn date_after_others(&self, content: ContentId) -> Option<u64> {
-        self.others(content).filter_map(|other| Some(other.date? + 1)).max()
+    /// `sent`, with a date later than any that other contents were sent with. An owner can change a
+    /// file within a second, or date it back.
+    pub fn dated_after_others(&self, sent: Sent) -> Sent {
+        let after = self.others(sent.content).filter_map(|other| Some(other.date? + 1)).max();
+        Sent { date: sent.date.max(after), ..sent }
     }
 
     /// Whether a reader that has the date of `sent` can only have it from that content.
@@ -91,7 +103,7 @@ impl History {
         })
     }
 
-    /// The sizes that a HEAD was answered with.
+    /// The sizes that a HEAD or a PROPFIND was answered with.
     pub fn told_sizes(&self) -> impl Iterator<Item = u64> {
         self.0.iter().filter(|sent| sent.part == Part::Headers).map(|sent| sent.size)
     }

@@ -18,7 +18,7 @@ pub(crate) struct Shared {
     pub(crate) responses: Arc<Semaphore>,
     pub(crate) players: Players,
     pub(crate) opened: Opened,
-    pub(crate) parts: PartsRecord,
+    pub(crate) parts: Arc<PartsRecord>,
     pub(crate) versions: Versions,
     pub(crate) viewings: Viewings,
 }

@@ -22,8 +22,6 @@ pub fn is_browsers_player(headers: &HeaderMap) -> bool {
     headers.get("sec-fetch-dest").is_some_and(|element| element == "video" || element == "audio")
 }
 
-/// rclone reads a folder's page, though it does not ask for one. It follows only links to the
-/// names just below that page's URL.
 pub fn is_rclone(headers: &HeaderMap) -> bool {
     is_called(headers, "rclone/")
 }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, Capability, FileOrPage, Kind, Reached};
 use countdown_gateway::http::{
-    FileRequest, Head, PartsRecord, Viewings, Wanted, confine, decode_path, is_rclone,
-    refuse_folder_as_file, split_secret,
+    ALLOWED, FileRequest, Head, PartsRecord, Propfind, Route, Viewings, Wanted, confine,
+    decode_path, is_propfind, page_refusal, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Hash, Outcome, Refusal, SharePath};
@@ -22,17 +23,16 @@ use crate::deliveries::Deliveries;
 use crate::downloads::Download;
 use crate::folder::{Folder, top};
 use crate::links::{Link, Links};
-use crate::lists::{self, List};
 use crate::room::Reservation;
 use crate::visit::Visit;
-use crate::{media, page, wget, words};
+use crate::{lists, media, page, wget, words};
 
 /// What all requests use.
 pub struct Site {
     pub url: PublicUrl,
     pub links: Links,
     pub deliveries: Arc<Deliveries>,
-    pub parts: PartsRecord,
+    pub parts: Arc<PartsRecord>,
     pub viewings: Viewings,
     /// Tells this run of the portal from others, whose downloads it does not know.
     pub run: String,
@@ -49,9 +49,9 @@ struct Asked<'a> {
 }
 
 impl Site {
-    pub async fn respond(&self, visit: &Visit, request: Parts) -> Response {
+    pub async fn respond(&self, visit: &Visit, request: Parts, body: Body) -> Response {
         let mut download = None;
-        let answer = self.admit(visit, &request, &mut download).await;
+        let answer = self.admit(visit, &request, body, &mut download).await;
         if let (Some(download), Err(refusal)) = (download, &answer) {
             download.fail(refusal);
         }
@@ -78,10 +78,11 @@ impl Site {
         &self,
         visit: &Visit,
         request: &Parts,
+        body: Body,
         download: &mut Option<Arc<Download>>,
     ) -> Result<Response, Refusal> {
-        if !matches!(request.method, Method::GET | Method::HEAD) {
-            let allow = [(header::ALLOW, "GET, HEAD")];
+        if !matches!(request.method, Method::GET | Method::HEAD) && !is_propfind(&request.method) {
+            let allow = [(header::ALLOW, ALLOWED)];
             return Ok(
                 (StatusCode::METHOD_NOT_ALLOWED, allow, "A link is read-only.\n").into_response()
             );
@@ -100,6 +101,10 @@ impl Site {
             path: decode_path(path)?,
             download: download.clone(),
         };
+        if is_propfind(&request.method) {
+            let answer = asked.properties(body).await;
+            return answer.inspect_err(|refusal| words::log(view.id, &asked.path, refusal));
+        }
         if let Some(numbers) = asked.option("status") {
             return asked.status(numbers).await;
         }
@@ -131,6 +136,7 @@ impl Asked<'_> {
         };
         let status = json!({
             "left": words::allowance(&view),
+            "reads": view.reads_left,
             "refusal": (view.state == CapState::Exhausted).then(|| words::of(&Refusal::Exhausted)),
             "version": version,
             "run": self.site.run,
@@ -141,6 +147,51 @@ impl Asked<'_> {
 
     fn option(&self, name: &str) -> Option<&str> {
         option(self.request, name)
+    }
+
+    /// The reply to a `PROPFIND`.
+    async fn properties(&self, body: Body) -> Result<Response, Refusal> {
+        let asked = &match Propfind::read(self.request, body, self.path.clone()).await {
+            Ok(asked) => asked,
+            Err(refusal) => return Ok(*refusal),
+        };
+        let answer = |view: Arc<CapView>| async move {
+            let capability = self.link.capability(&view);
+            capability
+                .in_one_version(|fixed| {
+                    self.properties_from(asked, &view, fixed.with_empty_caches())
+                })
+                .await
+        };
+        self.link.through_renewals(answer).await
+    }
+
+    async fn properties_from(
+        &self,
+        asked: &Propfind,
+        view: &Arc<CapView>,
+        version: Capability,
+    ) -> Result<Response, Refusal> {
+        let record = (self.site.parts.clone(), version.terms().await?.share);
+        let asked = asked.clone().recording_in(view.follows.then_some(record));
+        let room = self.link.room.for_a_listing(&view.terms.scope).await?;
+        let reached = match version.reach(&self.path).await {
+            Ok(Reached { found: FileOrPage::File(file), .. }) => {
+                return Ok(asked.file_reply(file).await);
+            }
+            Ok(_) if !asked.wants_entries() => {
+                return Ok(Propfind::reply(asked.start() + Propfind::END));
+            }
+            Ok(reached) => reached,
+            Err(refusal) => return asked.broken_link_reply(refusal),
+        };
+        let links = reached.links.clone();
+        let (mut folder, listed) =
+            Folder::new(self.link.clone(), view.clone(), version, &self.path, reached);
+        if let Err(circle) = folder.copy_through(links, &listed) {
+            return Ok(circle.into_response());
+        }
+        lists::properties(asked, folder, listed, room).await
     }
 
     async fn answer(&self, view: Arc<CapView>) -> Result<Response, Refusal> {
@@ -155,8 +206,7 @@ impl Asked<'_> {
     ) -> Result<Response, Refusal> {
         let Self { site, request, link, path, .. } = self;
         if path.is_root() || request.uri.path().ends_with('/') {
-            let skips_to_top = path.is_root() && !is_rclone(&request.headers);
-            let path = if skips_to_top { &top(&view.terms.scope) } else { path };
+            let path = if path.is_root() { &top(&view.terms.scope) } else { path };
             let room = link.room.for_a_listing(&view.terms.scope).await?;
             return self.folder(path, capability.reach(path).await?, capability, room).await;
         }
@@ -213,26 +263,30 @@ impl Asked<'_> {
         version: Capability,
         room: Reservation,
     ) -> Result<Response, Refusal> {
-        refuse_folder_as_file(self.request, asked)?;
-        if let Some(refusal) = wget::route_refusal(&self.request.headers, &reached) {
+        let wants_checksums = self.option("b3sums").is_some();
+        if let Some(refusal) = page_refusal(self.request).filter(|_| !wants_checksums) {
             return Ok(refusal);
         }
-        let (view, is_linked) = (self.link.status.recent().await?, !reached.links.is_empty());
-        let (folder, listed) = Folder::new(self.link.clone(), view, version, asked, reached);
-        if self.option("b3sums").is_some() {
-            return lists::reply((List::Checksums, folder), listed, room, self.request.version)
-                .await;
+        let (view, links) = (self.link.status.recent().await?, reached.links.clone());
+        let is_linked = !links.is_empty();
+        // wget is sent on to a folder above the link, which it has seen.
+        let is_copied = wget::is_copying(&self.request.headers)
+            && matches!(reached.found, FileOrPage::Page(_))
+            && !Route(&links).has_left(&reached.path);
+        let (mut folder, listed) = Folder::new(self.link.clone(), view, version, asked, reached);
+        if is_copied && let Err(circle) = folder.copy_through(links, &listed) {
+            return Ok(circle.into_response());
+        }
+        if wants_checksums {
+            let (http, download) = (self.request.version, self.download.clone());
+            return lists::checksums(folder, listed, room, http, download).await;
         }
         let target = self.site.url.below(self.request.uri.path());
         // A page does not know which of its symbolic links are folders. wget takes one for a file.
-        if (is_linked || is_rclone(&self.request.headers)) && !target.ends_with('/') {
+        if is_linked && !target.ends_with('/') {
             return Ok(
                 Redirect::temporary(&page::address(target, &folder.shown_as)).into_response()
             );
-        }
-        if is_rclone(&self.request.headers) {
-            let list = List::Anchors { here: page::address(target, &folder.shown_as) };
-            return lists::reply((list, folder), listed, room, self.request.version).await;
         }
         let first = self.option("from").and_then(|it| it.parse().ok()).unwrap_or(0);
         page::folder(&folder, listed, room, (target, first), &self.site.run).await

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use countdown_wire::{ENCRYPT_AHEAD, Laggards, Throttle, file_limit, next_socket, tuned};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -115,7 +116,8 @@ async fn converse(
     visit: &Visit,
 ) -> io::Result<()> {
     let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| async move {
-        Ok::<_, Infallible>(Box::pin(site.respond(visit, request.into_parts().0)).await)
+        let (request, body) = request.into_parts();
+        Ok::<_, Infallible>(Box::pin(site.respond(visit, request, Body::new(body))).await)
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(REQUEST_LIMIT).max_buf_size(HEAD_BYTES);

@@ -31,8 +31,10 @@ impl Downloads {
         Self(Mutex::new(LruCache::sparse(MAX_REMEMBERED)))
     }
 
+    /// A browser repeats a refused request at once, so the refusal stands until one is served.
     pub fn begin(&self, number: u64) -> Download {
-        let progress = Arc::<Mutex<Progress>>::default();
+        let refusal = self.progress(number).and_then(|earlier| earlier.refusal);
+        let progress = Arc::new(Mutex::new(Progress { refusal, ..Progress::default() }));
         self.0.lock().put(number, progress.clone());
         Download(progress)
     }
@@ -44,7 +46,7 @@ impl Downloads {
 
 impl Download {
     pub fn start(&self) {
-        self.0.lock().started = true;
+        *self.0.lock() = Progress { started: true, ..Progress::default() };
     }
 
     pub fn fail(&self, refusal: &Refusal) {

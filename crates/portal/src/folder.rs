@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use countdown_client::{Capability, Entry, FileOrPage, FolderPage, Kind, PageCursor, Reached};
+use countdown_gateway::http::{Circle, Route};
 use countdown_model::query::CapView;
 use countdown_model::{Refusal, Scope, SharePath};
 
@@ -17,6 +18,8 @@ pub struct Folder {
     pub path: SharePath,
     /// The path that its page's addresses start with.
     pub shown_as: SharePath,
+    /// The symbolic links by which a tool has come to copy it. A person may take any route.
+    copied_through: Vec<SharePath>,
 }
 
 impl Folder {
@@ -30,9 +33,7 @@ impl Folder {
     ) -> (Self, FolderPage) {
         let (path, shown_as, page) = match found {
             // A loop of symbolic links would trap `wget -r`.
-            FileOrPage::Page(page) if links.iter().any(|link| link.is_within(&path)) => {
-                (path.clone(), path, page)
-            }
+            FileOrPage::Page(page) if Route(&links).has_left(&path) => (path.clone(), path, page),
             FileOrPage::Page(page) => (path, asked.clone(), page),
             FileOrPage::File(file) => {
                 let (name, kind) = (path.name().into(), Kind::File(file));
@@ -41,13 +42,26 @@ impl Folder {
                 (folder.clone(), folder, FolderPage { entries, next: None })
             }
         };
-        (Self { link, view, version, path, shown_as }, page)
+        (Self { link, view, version, path, shown_as, copied_through: Vec::new() }, page)
+    }
+
+    /// Holds a tool that has come through `links` to the rule for routes, on the `first` page and all later.
+    pub fn copy_through(
+        &mut self,
+        links: Vec<SharePath>,
+        first: &FolderPage,
+    ) -> Result<(), Circle> {
+        self.copied_through = links;
+        Route(&self.copied_through).check(&self.path, &first.entries)
     }
 
     pub async fn next_page(&self, cursor: &PageCursor) -> Result<FolderPage, Refusal> {
         let link = &self.link;
-        link.through_renewals(|view| async move { link.capability(&view).next_page(cursor).await })
-            .await
+        let page = link
+            .through_renewals(|view| async move { link.capability(&view).next_page(cursor).await })
+            .await?;
+        Route(&self.copied_through).check(&self.path, &page.entries)?;
+        Ok(page)
     }
 }
 

@@ -11,7 +11,7 @@
 //! | `answer` | One request |
 //! | `body` | A file's bytes, at the viewer's pace |
 //! | `room` | The budget of memory |
-//! | `folder`, `page`, `checksums`, `words`, `media`, `wget` | What a viewer sees |
+//! | `folder`, `page`, `order`, `lists`, `words`, `media`, `wget` | What a viewer sees |
 //! | `downloads` | How the downloads of a page have ended |
 //! | `deliveries`, `outbox` | Which files were sent whole, and telling the group |
 
@@ -25,6 +25,7 @@ mod folder;
 mod links;
 mod lists;
 mod media;
+mod order;
 mod outbox;
 mod page;
 mod room;
@@ -87,7 +88,7 @@ impl Portal {
         let check_key = until_available(|| client.start_portal(url.as_str())).await?.check_key;
         let (outbox, reporter) = Outbox::open(folder.join("deliveries"), client.clone());
         let links = Links::new(client, check_key);
-        let parts = open_parts(parts, &folder);
+        let parts = Arc::new(open_parts(parts, &folder));
         let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
         let (viewings, run) = (Viewings::default(), rand::random::<u64>().to_string());
         let site = Site { url, links, deliveries, parts, viewings, run };

@@ -1,130 +1,151 @@
-//! A whole folder for a program, fetched at the viewer's pace.
+//! A whole folder for a program, fetched at the viewer's pace. A refusal of a later page breaks the
+//! connection.
+
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use countdown_client::{Entry, FileOrPage, FolderPage, Kind, PageCursor};
-use countdown_gateway::http::encode_name;
-use countdown_model::{Hash, Outcome, Refusal, SharePath};
-use futures::{StreamExt, stream};
+use countdown_client::{Entry, FileEntry, FileOrPage, FolderPage, Kind, PageCursor};
+use countdown_gateway::http::{Propfind, none_if_broken};
+use countdown_model::{Refusal, SharePath};
+use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::downloads::Download;
 use crate::folder::Folder;
 use crate::room::Reservation;
 
-/// What a list says of each entry.
-pub enum List {
-    /// The files, as `b3sum --check` reads them.
-    Checksums,
-    /// Every entry's URL below the folder's own, `here`. rclone follows no link to a next page.
-    Anchors { here: String },
+/// The symbolic links of one list that are followed at a time.
+const LOOK_UPS_AT_ONCE: usize = 4;
+
+struct List {
+    folder: Folder,
+    form: Form,
 }
 
-/// A refusal of a later page breaks the connection before the reply's last chunk. HTTP/1.0 has no
-/// chunks, so there the list is measured first, and its length shows such a break.
-pub async fn reply(
-    source: (List, Folder),
-    FolderPage { entries, next }: FolderPage,
+enum Form {
+    /// The files, as `b3sum --check` reads them.
+    Checksums,
+    Properties(Propfind),
+}
+
+/// HTTP/1.0 has no chunks, so there the list is measured first, and its length shows a break.
+pub async fn checksums(
+    folder: Folder,
+    first: FolderPage,
     room: Reservation,
     http: Version,
+    download: Option<Arc<Download>>,
 ) -> Result<Response, Refusal> {
-    let start = lines(&source, &entries).await?;
-    drop(entries);
+    let list = List { folder, form: Form::Checksums };
+    let (start, next) = list.text(first).await?;
     let length = if http < Version::HTTP_11 {
-        Some([(header::CONTENT_LENGTH, start.len() + length_from(&source, next.as_ref()).await?)])
+        Some([(header::CONTENT_LENGTH, start.len() + list.length_from(next.as_ref()).await?)])
     } else {
         None
     };
-    let (media, attachment) = match source.0 {
-        List::Checksums => (
-            "text/plain; charset=utf-8",
-            Some([(header::CONTENT_DISPOSITION, "attachment; filename=checksums.b3")]),
-        ),
-        List::Anchors { .. } => ("text/html; charset=utf-8", None),
-    };
-    let start = room.hold(start)?;
-    let body = match next {
-        None => Body::from(start),
-        next => Body::from_stream(
-            stream::iter([Ok(start)]).chain(stream::try_unfold((source, next), more)),
-        ),
-    };
-    Ok(([(header::CONTENT_TYPE, media)], attachment, length, body).into_response())
+    let headers = [
+        (header::CONTENT_TYPE, "text/plain; charset=utf-8"),
+        (header::CONTENT_DISPOSITION, "attachment; filename=checksums.b3"),
+    ];
+    Ok((headers, length, list.into_body(room.hold(start)?, next, download)).into_response())
 }
 
-async fn length_from(
-    source @ (_, folder): &(List, Folder),
-    cursor: Option<&PageCursor>,
-) -> Result<usize, Refusal> {
-    let Some(cursor) = cursor else { return Ok(0) };
-    let (mut page, mut length) = (folder.next_page(cursor).await?, 0);
-    loop {
-        let FolderPage { entries, next } = page;
-        length += lines(source, &entries).await?.len();
-        drop(entries);
-        let Some(cursor) = next else { return Ok(length) };
-        page = folder.next_page(&cursor).await?;
+/// The reply to a `PROPFIND` of depth 1.
+pub async fn properties(
+    asked: Propfind,
+    folder: Folder,
+    first: FolderPage,
+    room: Reservation,
+) -> Result<Response, Refusal> {
+    let start = asked.start();
+    let list = List { folder, form: Form::Properties(asked) };
+    let (text, next) = list.text(first).await?;
+    Ok(Propfind::reply(list.into_body(room.hold(start + &text)?, next, None)))
+}
+
+impl List {
+    fn into_body(
+        self,
+        start: Bytes,
+        next: Option<PageCursor>,
+        download: Option<Arc<Download>>,
+    ) -> Body {
+        download.iter().for_each(|it| it.start());
+        if next.is_none() {
+            return start.into();
+        }
+        let rest = stream::try_unfold((self, next), |(list, next)| async move {
+            let Some(cursor) = next else { return Ok(None) };
+            let folder = &list.folder;
+            let room = folder.link.room.for_a_listing(&folder.view.terms.scope).await?;
+            let (text, next) = list.text(folder.next_page(&cursor).await?).await?;
+            Ok::<_, Refusal>(Some((room.hold(text)?, (list, next))))
+        });
+        let rest = rest.inspect_err(move |refusal| download.iter().for_each(|it| it.fail(refusal)));
+        Body::from_stream(stream::iter([Ok(start)]).chain(rest))
+    }
+
+    async fn length_from(&self, cursor: Option<&PageCursor>) -> Result<usize, Refusal> {
+        let Some(cursor) = cursor else { return Ok(0) };
+        let (mut page, mut length) = (self.folder.next_page(cursor).await?, 0);
+        loop {
+            let (text, next) = self.text(page).await?;
+            length += text.len();
+            let Some(cursor) = next else { return Ok(length) };
+            page = self.folder.next_page(&cursor).await?;
+        }
+    }
+
+    /// The text for a page, and where the listing goes on.
+    async fn text(
+        &self,
+        FolderPage { entries, next }: FolderPage,
+    ) -> Result<(String, Option<PageCursor>), Refusal> {
+        let files = stream::iter(0..entries.len())
+            .map(|place| file_of(&self.folder, &entries[place], &entries))
+            .buffered(LOOK_UPS_AT_ONCE);
+        let files: Vec<_> = files.try_collect().await?;
+        let text = match &self.form {
+            Form::Checksums => entries.iter().zip(files).filter_map(checksum).collect(),
+            Form::Properties(asked) => {
+                let end = if next.is_none() { Propfind::END } else { "" };
+                asked.entries(&entries, &files).await? + end
+            }
+        };
+        Ok((text, next))
     }
 }
 
-type Rest = ((List, Folder), Option<PageCursor>);
-
-async fn more((source, next): Rest) -> Result<Option<(Bytes, Rest)>, Refusal> {
-    let Some(cursor) = next else { return Ok(None) };
-    let (_, folder) = &source;
-    let room = folder.link.room.for_a_listing(&folder.view.terms.scope).await?;
-    let page = folder.next_page(&cursor).await?;
-    let text = room.hold(lines(&source, &page.entries).await?)?;
-    Ok(Some((text, (source, page.next))))
+fn checksum((entry, file): (&Entry, Option<FileEntry>)) -> Option<String> {
+    let name = entry.spelled().replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r");
+    let mark = if name == entry.spelled() { "" } else { "\\" };
+    Some(format!("{mark}{}  {name}\n", file?.hash))
 }
 
-async fn lines((list, folder): &(List, Folder), entries: &[Entry]) -> Result<String, Refusal> {
-    match list {
-        List::Checksums => checksums(folder, entries).await,
-        List::Anchors { here } => Ok(entries.iter().map(|entry| anchor(here, entry)).collect()),
-    }
-}
-
-fn anchor(here: &str, entry: &Entry) -> String {
-    let slash = if entry.kind.is_folder() { "/" } else { "" };
-    format!("<a href=\"{here}{}{slash}\"></a>\n", encode_name(entry.spelled()))
-}
-
-async fn checksums(folder: &Folder, entries: &[Entry]) -> Result<String, Refusal> {
-    let mut text = String::new();
-    for entry in entries {
-        let Some(hash) = hash_of(folder, entry, entries).await? else { continue };
-        let name = entry.spelled().replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r");
-        let mark = if name == entry.spelled() { "" } else { "\\" };
-        text += &format!("{mark}{hash}  {name}\n");
-    }
-    Ok(text)
-}
-
-/// That of the file which `entry` is or leads to, if any. A target that is not `beside` it costs a unit.
-async fn hash_of(
+/// The file that `entry` is or leads to, if any. A target that is not `beside` it costs a unit.
+async fn file_of(
     folder: &Folder,
     entry: &Entry,
     beside: &[Entry],
-) -> Result<Option<Hash>, Refusal> {
-    let Kind::Link(symlink) = &entry.kind else { return Ok(entry.kind.file().map(|it| it.hash)) };
+) -> Result<Option<FileEntry>, Refusal> {
+    let Kind::Link(symlink) = &entry.kind else { return Ok(entry.kind.file()) };
     let Ok(target) = &symlink.resolved(&folder.path.join(&entry.name)?).parse::<SharePath>() else {
         return Ok(None);
     };
     if target.parent().as_ref() == Some(&folder.path)
         && let Ok(place) = beside.binary_search_by(|it| it.name.as_str().cmp(target.name()))
-        && let Some(file) = beside[place].kind.file()
+        && !matches!(beside[place].kind, Kind::Link(_))
     {
-        return Ok(Some(file.hash));
+        return Ok(beside[place].kind.file());
     }
     let reached = folder.link.through_renewals(|view| async move {
         folder.link.capability(&view).in_version_of(&folder.version).reach(target).await
     });
     match reached.await.map(|it| it.found) {
-        Ok(FileOrPage::File(file)) => Ok(Some(file.hash)),
-        Err(refusal) if !matches!(refusal.outcome(), Outcome::NotFound | Outcome::BadInput) => {
-            Err(refusal)
-        }
-        _ => Ok(None),
+        Ok(FileOrPage::File(file)) => Ok(Some(file)),
+        Ok(FileOrPage::Page(_)) => Ok(None),
+        Err(refusal) => none_if_broken(refusal),
     }
 }

@@ -12,20 +12,22 @@ use countdown_model::{Outcome, Refusal, SharePath};
 use serde_json::json;
 
 use crate::folder::{Folder, top};
-use crate::media;
 use crate::room::Reservation;
 use crate::words::{self, Words};
+use crate::{media, order};
 
 /// A page has this many folders, and then this many files. A phone lays them out at once.
 const ROWS_PER_PAGE: usize = 2_000;
+/// The rows before a page may grow by one in this many between two sorts, so that a late page needs few.
+const SURPLUS: usize = 4;
 
 /// The folders or the files of a listing.
 #[derive(Default)]
 struct Tally {
     count: usize,
     bytes: Option<u64>,
-    /// Those that the page shows.
-    shown: Vec<Entry>,
+    /// The first in [order], up to the end of the page, and some that have yet to be dropped.
+    kept: Vec<Entry>,
 }
 
 #[derive(Template)]
@@ -49,6 +51,15 @@ struct FolderHtml<'a> {
     rows: Vec<Row>,
     previous: Option<usize>,
     next: Option<usize>,
+    pages: Vec<PageLink>,
+}
+
+/// One of the numbers below a long list.
+struct PageLink {
+    number: usize,
+    first_row: usize,
+    is_current: bool,
+    follows_a_gap: bool,
 }
 
 struct Row {
@@ -59,6 +70,8 @@ struct Row {
     size: String,
     date: String,
     hash: String,
+    /// What a download costs.
+    reads: u64,
     exceeds_count: bool,
 }
 
@@ -80,14 +93,23 @@ pub async fn folder(
     run: &str,
 ) -> Result<Response, Refusal> {
     let [mut folders, mut files] = [Tally::default(), Tally::default()];
+    // A later page is sorted out from among all the rows before it.
+    let mut room_for_earlier = Vec::new();
     loop {
+        let mut earlier_bytes = 0;
         for entry in listed.entries {
             let is_folder = matches!(entry.kind, Kind::Folder(_));
-            if is_folder { &mut folders } else { &mut files }.add(entry, first);
+            let tally = if is_folder { &mut folders } else { &mut files };
+            if tally.count < first.saturating_add(first / SURPLUS) {
+                earlier_bytes += size_of::<Entry>() + size_of::<Vec<u8>>() + 2 * entry.name.len();
+            }
+            tally.add(entry, first);
         }
+        room_for_earlier.push(folder.link.room.for_rows(earlier_bytes)?);
         let Some(cursor) = listed.next else { break };
         listed = folder.next_page(&cursor).await?;
     }
+    [&mut folders, &mut files].into_iter().for_each(|it| it.cut(first));
     let (policy, text) =
         html(|nonce| render(folder, [&folders, &files], (target, first), run, nonce));
     Ok((policy, Html(room.hold(text)?)).into_response())
@@ -106,7 +128,8 @@ fn render(
     };
     let above = std::iter::successors(shown_as.parent(), SharePath::parent);
     let above = Vec::from_iter(above.take_while(|it| it.is_within(&top)));
-    let (here, rows) = (address(target, shown_as), folders.shown.iter().chain(&files.shown));
+    let (here, most_rows) = (address(target, shown_as), folders.count.max(files.count));
+    let rows = folders.kept.iter().skip(first).chain(files.kept.iter().skip(first));
     FolderHtml {
         nonce,
         home: home_from(target),
@@ -122,11 +145,23 @@ fn render(
         rows: rows.map(|entry| Row::new(entry, &here, view)).collect(),
         here,
         previous: (first > 0).then(|| first.saturating_sub(ROWS_PER_PAGE)),
-        next: first
-            .checked_add(ROWS_PER_PAGE)
-            .filter(|next| *next < folders.count.max(files.count)),
+        next: first.checked_add(ROWS_PER_PAGE).filter(|next| *next < most_rows),
+        pages: page_links(first, most_rows),
     }
     .render()
+}
+
+/// Those of the first page, the last, and the pages near the present one. None if there is only one.
+fn page_links(first_row: usize, rows: usize) -> Vec<PageLink> {
+    let (current, last) = (first_row / ROWS_PER_PAGE, rows.saturating_sub(1) / ROWS_PER_PAGE);
+    let is_shown = |page: usize| page == 0 || page == last || page.abs_diff(current) <= 2;
+    let link = |page: usize| PageLink {
+        number: page + 1,
+        first_row: page * ROWS_PER_PAGE,
+        is_current: page == current,
+        follows_a_gap: !is_shown(page.saturating_sub(1)),
+    };
+    (0..=last).filter(|page| last > 0 && is_shown(*page)).map(link).collect()
 }
 
 fn summary(folders: &Tally, files: &Tally) -> String {
@@ -142,10 +177,17 @@ impl Tally {
         if let Some(file) = entry.kind.file() {
             self.bytes = Some(self.bytes.unwrap_or(0).saturating_add(file.size));
         }
-        if self.count >= first && self.shown.len() < ROWS_PER_PAGE {
-            self.shown.push(entry);
-        }
         self.count += 1;
+        self.kept.push(entry);
+        if self.kept.len() > first.saturating_add(first / SURPLUS + 2 * ROWS_PER_PAGE) {
+            self.cut(first);
+        }
+    }
+
+    /// Sorts, and drops all that lie beyond the page from row `first` on. Equal keys keep their order.
+    fn cut(&mut self, first: usize) {
+        self.kept.sort_by_cached_key(|entry| order::key(&entry.name));
+        self.kept.truncate(first.saturating_add(ROWS_PER_PAGE));
     }
 }
 
@@ -161,6 +203,7 @@ impl Row {
                 file.and_then(|it| it.attributes.modified),
             ),
         };
+        let reads = file.map_or(0, |it| it.size.div_ceil(BLOCK_BYTES));
         Self {
             name: words::shown(name),
             href: format!("{folder}{}{slash}", encode_name(name)),
@@ -168,7 +211,8 @@ impl Row {
             size: file.map(|it| words::size(it.size)).unwrap_or_default(),
             date: modified.and_then(date).unwrap_or_default(),
             hash: file.map(|it| it.hash.to_string()).unwrap_or_default(),
-            exceeds_count: file.is_some_and(|it| it.size.div_ceil(BLOCK_BYTES) > view.reads_left),
+            reads,
+            exceeds_count: reads > view.reads_left,
         }
     }
 }

@@ -62,6 +62,13 @@ impl Room {
         (self.budget.0.available_permits() >= KEPT_FOR_LISTINGS as usize).then_some(block)
     }
 
+    /// Memory for more rows than a listing's own. Its holder waits for no viewer, so it does not count
+    /// as the link's.
+    pub fn for_rows(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+        let wanted = bytes.div_ceil(1 << 10).try_into().map_err(|_| full())?;
+        self.budget.0.clone().try_acquire_many_owned(wanted).map_err(|_| full())
+    }
+
     /// Waits its turn. The caller must hold no reservation, or all could wait for each other.
     pub async fn for_a_listing(&self, scope: &Scope) -> Result<Reservation, Refusal> {
         // The folder of a frame range is listed whole.

@@ -1,6 +1,12 @@
 // Plays files in the page, and says why when something fails. The page's links work without it.
 
 const STATUS_INTERVAL_MS = 2000;
+// A portal that is suspended or cut off refuses nothing. After this long it is taken to be out of reach.
+const SILENCE_MS = 4000;
+// A browser opens six connections to a host. With more downloads than this, a question may be queued.
+const MAX_DOWNLOADS_BESIDE_A_QUESTION = 4;
+// A new list costs the link a read. So a page that nobody uses fetches only this many, and then offers one.
+const UNASKED_LISTS = 3;
 const UNPLAYABLE = {
   title: "This browser cannot show that file",
   advice: "Download it, and open it with another program.",
@@ -16,23 +22,65 @@ const screen = stage.firstElementChild;
 
 // The words for a link that serves nothing now.
 let refusal = null;
-// The latest failure of one file: its `words` and `url`, and how to `recover` once that is served again.
+// The latest failure of one file: its `words`, `name` and `url`, and how to `recover` once that is served again.
 let failure = null;
 // The row whose file is on the stage.
 let shown = null;
 // The downloads that have not ended, by the numbers in their URLs.
 const downloads = new Map();
+// The addresses of the downloads that have failed, and were not begun again.
+const failed = new Set();
+// The title of the notice that the viewer has closed, for as long as it holds.
+let dismissed = null;
+let unaskedLists = 0;
 // Questions about the status are numbered, as an old answer may arrive after a newer one.
 let [asked, answered] = [0, 0];
 
 function showNotice() {
   const words = refusal ?? failure?.words;
-  notice.hidden = !words;
+  const texts = [words?.title, refusal ? "" : failure?.name, words?.advice].map((it) => it ?? "");
+  if (dismissed !== words?.title) dismissed = null;
+  const wasHidden = notice.hidden;
+  notice.hidden = !words || dismissed !== null;
   // A screen reader announces every change.
-  if (notice.lastElementChild.textContent === (words?.advice ?? "") &&
-      notice.firstElementChild.textContent === (words?.title ?? "")) return;
-  notice.firstElementChild.textContent = words?.title ?? "";
-  notice.lastElementChild.textContent = words?.advice ?? "";
+  [...notice.querySelectorAll("p > *")].forEach((part, place) => {
+    if (part.textContent !== texts[place]) part.textContent = texts[place];
+  });
+  main.style.setProperty("--notice", `${notice.offsetHeight}px`);
+  if (notice.hidden) return;
+  // Nothing shows over a full screen. A movie first plays what it has.
+  if (document.fullscreenElement && isStarved()) document.exitFullscreen();
+  if (wasHidden) uncoverControls();
+}
+
+function uncoverControls() {
+  const [own, cover] = [stage, notice].map((it) => it.getBoundingClientRect());
+  if (!notice.hidden && own.bottom > cover.top && own.top < innerHeight) stage.scrollIntoView({ block: "end" });
+}
+
+// Whether the player has stopped for want of bytes.
+function isStarved() {
+  const player = screen.firstChild;
+  return Boolean(player?.error) || player?.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+}
+
+// Gives `parent` a last child with this tag and text, or takes that away.
+function label(parent, tag, text) {
+  const old = parent.querySelector(tag);
+  if ((old?.textContent ?? "") === text) return;
+  old?.remove();
+  if (text) parent.append(Object.assign(document.createElement(tag), { textContent: text }));
+}
+
+// Says of each row whether it costs more than the `reads` that are left, and whether its download has failed.
+function labelRows(reads) {
+  for (const row of main.querySelectorAll("li")) {
+    const [anchor, details] = [row.querySelector("a"), row.querySelector("small")];
+    if (reads !== undefined) label(details, "em", row.dataset.reads > reads ? "More than this link has left" : "");
+    label(details, "mark", failed.has(anchor.href) ? "Download failed" : "");
+  }
+  const sums = main.querySelector("#save-sums");
+  if (sums) label(sums, "mark", failed.has(sums.href) ? "Failed" : "");
 }
 
 function setFailure(latest) {
@@ -58,6 +106,7 @@ async function checkLink(options = "") {
   const [question, numbers] = [++asked, [...downloads.keys()]];
   let status = { refusal: INTERRUPTED };
   let isDenied = false;
+  const watch = setInterval(() => question > answered && noteSilence(), SILENCE_MS);
   try {
     const reply = await fetch(`${main.dataset.home}?status=${numbers}${options}`, { headers: JSON_REPLY });
     status = await reply.json();
@@ -65,6 +114,7 @@ async function checkLink(options = "") {
   } catch {
     // The portal is out of reach.
   }
+  clearInterval(watch);
   if (question < answered) return status;
   answered = question;
   left.textContent = status.left ?? left.textContent;
@@ -76,8 +126,17 @@ async function checkLink(options = "") {
   }
   main.dataset.run = status.run ?? main.dataset.run;
   refusal = status.refusal;
+  labelRows(status.reads);
   showNotice();
   return status;
+}
+
+// It is told only to a viewer that waits for something. The next answer ends it.
+function noteSilence() {
+  const isWaiting = isStarved() || main.querySelector("[aria-busy]:not([hidden])");
+  if (!isWaiting || downloads.size > MAX_DOWNLOADS_BESIDE_A_QUESTION) return;
+  refusal = INTERRUPTED;
+  showNotice();
 }
 
 // `progress` is missing until the request has reached the portal, and after the portal's restart.
@@ -85,11 +144,15 @@ function noteDownload(number, progress, run) {
   const download = downloads.get(number);
   if (!download || (!progress && run === download.run)) return;
   download.run = run;
-  if (!progress || progress.started || progress.ended) download.row.removeAttribute("aria-busy");
-  if (progress && !progress.ended) return;
-  downloads.delete(number);
+  const { address, name, url, busy } = download;
   const words = progress ? progress.refusal : UNFINISHED;
-  if (words) setFailure({ words, url: download.url, recover: () => setFailure({ words: UNFINISHED }) });
+  if (words || progress.started || progress.ended) busy.removeAttribute("aria-busy");
+  if (!progress || progress.ended) downloads.delete(number);
+  // The browser may have tried again by itself, and been served.
+  if (!words) return void failed.delete(address);
+  if (failed.has(address)) return;
+  failed.add(address);
+  setFailure({ words, name, url, recover: () => setFailure({ words: UNFINISHED, name }) });
 }
 
 // A player does not tell the reply's status, so one byte is asked for again. A refusal is free.
@@ -113,35 +176,68 @@ async function checkFailure() {
   if (!words) checked.recover?.();
 }
 
-// The row's anchor in the newest version, which the list then shows. The old one if the file is gone.
-async function newest(anchor) {
-  const { version } = await checkLink("&version");
-  if (!version || `${version}` === main.dataset.version) return anchor;
+function isListed(version) {
+  return !version || version <= Number(main.dataset.version);
+}
+
+// Shows the newest version's list. Calls that overlap share one request.
+let listing = null;
+function listAgain() {
+  return (listing ??= replaceList().finally(() => (listing = null)));
+}
+
+async function replaceList() {
   const text = await fetch(location.href).then((it) => it.text()).catch(() => "");
   const page = new DOMParser().parseFromString(text, "text/html").querySelector("main[data-version]");
-  if (!page) return anchor;
+  if (!page) return;
   main.dataset.version = page.dataset.version;
-  main.querySelector(".summary").replaceWith(page.querySelector(".summary"));
+  const [focused, showsSums] = [document.activeElement, main.querySelector("#sums:checked")];
+  for (const part of [".summary", ".pages", "footer"]) main.querySelector(part).replaceWith(page.querySelector(part));
+  if (showsSums) main.querySelector("#sums")?.click();
   // The row that holds the stage stays, so that its player goes on.
   const [list, kept] = [main.querySelector("ul"), shown?.closest("li")];
   const rows = [...page.querySelectorAll("li")];
-  const placeOf = (it) => rows.findIndex((row) => row.querySelector("a").getAttribute("href") === it.getAttribute("href"));
-  const [found, place] = [rows[placeOf(anchor)]?.querySelector("a"), shown ? placeOf(shown) : -1];
+  const place = rows.findIndex((row) => row.querySelector("a").getAttribute("href") === shown?.getAttribute("href"));
   [...list.children].filter((it) => it !== kept).forEach((it) => it.remove());
   if (place >= 0) {
     [...kept.children].filter((it) => it !== stage).forEach((it) => it.remove());
     stage.before(...rows[place].children);
+    kept.dataset.reads = rows[place].dataset.reads;
     shown = kept.querySelector("a");
+    shown.setAttribute("aria-current", "true");
     list.prepend(...rows.slice(0, place));
   }
   list.append(...rows.slice(place + 1));
-  if (!found) anchor.closest("li").querySelector("code")?.remove();
+  if (!focused.isConnected) successorOf(focused)?.focus({ preventScroll: true });
+  labelRows();
+  registerWorker();
+}
+
+// What has taken the place of an anchor of an earlier list.
+function successorOf(anchor) {
+  return [...main.querySelectorAll("a")].find((it) => it.href === anchor.href && it.className === anchor.className);
+}
+
+// The anchor in the newest version, which the list then shows. The old one if the file is gone.
+async function newest(anchor) {
+  if (!isListed((await checkLink("&version")).version)) await listAgain();
+  const found = successorOf(anchor);
+  if (!found) anchor.closest("li")?.querySelector("code")?.remove();
   return found ?? anchor;
+}
+
+// Keeps the list of a link that follows its share in step with `version`, or says that it is behind.
+async function follow(version) {
+  if (isListed(version)) return;
+  if (!document.hidden && unaskedLists++ < UNASKED_LISTS) await listAgain();
+  const isBehind = !isListed(version);
+  main.querySelector(".summary span").hidden = isBehind;
+  main.querySelector(".summary button").hidden = !isBehind;
 }
 
 // The row of a symbolic link has none.
 function listedHash(anchor) {
-  return anchor.closest("li").querySelector("code")?.textContent;
+  return anchor.closest("li")?.querySelector("code")?.textContent;
 }
 
 async function hashOf(url) {
@@ -161,6 +257,7 @@ function createPlayer(element, name, needsPicture) {
   };
   player.ontimeupdate = player.onseeking = () => player.readyState && (position = player.currentTime);
   player.onplay = () => (player.autoplay = true);
+  player.onwaiting = showNotice;
   player.onpause = () => player.error || (player.autoplay = false);
   player.onload = player.onloadedmetadata = () => {
     if (!player.isConnected) return;
@@ -171,6 +268,7 @@ function createPlayer(element, name, needsPicture) {
     if (position) player.currentTime = position;
     stage.removeAttribute("aria-busy");
     stage.scrollIntoView({ block: "nearest" });
+    uncoverControls();
   };
   player.onerror = async () => {
     if (!player.isConnected) return;
@@ -185,7 +283,7 @@ function createPlayer(element, name, needsPicture) {
     if (!position) close();
     player.autoplay = false;
     const otherwise = isNetwork ? { ...INTERRUPTED, may_pass: false } : UNPLAYABLE;
-    setFailure({ words: words ?? otherwise, url, recover: reload });
+    setFailure({ words: words ?? otherwise, name, url, recover: reload });
   };
   return player;
 }
@@ -214,17 +312,22 @@ async function show(anchor, needsPicture) {
     player.src = `${anchor.href}?hash=${hash}`;
   } else {
     close();
-    setFailure({ words, url: anchor.href });
+    setFailure({ words, name, url: anchor.href });
   }
 }
 
 // It names the hash, so the bytes are those of the checksum that the page shows.
 function save(anchor) {
   const number = Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
-  const url = `${anchor.href}?${listedHash(anchor) ? `hash=${listedHash(anchor)}` : ""}`;
-  const row = anchor.closest("li");
-  row.setAttribute("aria-busy", "true");
-  downloads.set(number, { url, row, run: main.dataset.run });
+  const [address, row, hash] = [anchor.href, anchor.closest("li"), listedHash(anchor)];
+  const url = row ? `${address}?${hash ? `hash=${hash}` : ""}` : address;
+  const [name, busy] = [row?.querySelector("bdi").textContent ?? "checksums.b3", row ?? anchor];
+  busy.setAttribute("aria-busy", "true");
+  // An earlier attempt's end says nothing of this one.
+  downloads.forEach((it, earlier) => it.address === address && downloads.delete(earlier));
+  downloads.set(number, { address, name, url, busy, run: main.dataset.run });
+  failed.delete(address);
+  labelRows();
   Object.assign(document.createElement("a"), { href: `${url}&download=${number}`, download: "" }).click();
 }
 
@@ -242,12 +345,14 @@ addEventListener("click", ignoreRepeat, true);
 addEventListener("dblclick", ignoreRepeat, true);
 
 main.addEventListener("click", async (event) => {
-  const clicked = event.target.closest("li > a[data-element], li > a[download]");
+  if (event.target.closest(".summary button")) return listAgain();
+  const clicked = event.target.closest("a[data-element], a[download]");
   if (!clicked || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
-  const row = clicked.closest("li");
-  let anchor = row.querySelector("a");
+  const row = clicked.closest("li") ?? clicked;
+  let anchor = row.querySelector("a") ?? clicked;
   const wantsSound = failure?.words === NO_PICTURE && failure.url === anchor.href;
+  dismissed = null;
   setFailure(null);
   if (main.dataset.version) {
     row.setAttribute("aria-busy", "true");
@@ -258,6 +363,12 @@ main.addEventListener("click", async (event) => {
   else save(anchor);
 });
 stage.querySelector("button").onclick = close;
+notice.querySelector("button").onclick = () => {
+  dismissed = notice.querySelector("strong").textContent;
+  showNotice();
+};
+addEventListener("fullscreenchange", uncoverControls);
+for (const use of ["pointerdown", "keydown"]) addEventListener(use, () => (unaskedLists = 0));
 addEventListener("keydown", (event) => event.key === "Escape" && close());
 
 // A hidden tab goes on playing and downloading. A page in the back/forward cache has missed all news.
@@ -266,14 +377,18 @@ async function poll() {
   const isIdle = document.hidden && stage.hidden && !downloads.size;
   if (isPolling || isIdle || main.classList.contains("ended")) return;
   isPolling = true;
-  await checkLink();
+  const { version } = await checkLink(main.dataset.version ? "&version" : "");
   isPolling = false;
+  follow(version);
   checkFailure();
 }
 setInterval(poll, STATUS_INTERVAL_MS);
 document.addEventListener("visibilitychange", poll);
 addEventListener("pageshow", (event) => event.persisted && checkLink());
 // Only Chromium's family has `userAgentData`. A movie plays without the worker too, at more cost.
-if (navigator.userAgentData && document.querySelector("[data-element=video]")) {
-  navigator.serviceWorker?.register(`${main.dataset.home}?worker`).catch(() => {});
+function registerWorker() {
+  if (navigator.userAgentData && document.querySelector("[data-element=video]")) {
+    navigator.serviceWorker?.register(`${main.dataset.home}?worker`).catch(() => {});
+  }
 }
+registerWorker();

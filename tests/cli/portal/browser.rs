@@ -114,7 +114,7 @@ fn the_page_says_so_when_its_link_is_used_up_or_is_revoked_during_playback() {
     make_movie(&cluster);
     cluster.share(&[]);
     let portal = Portal::start(&cluster);
-    let link = portal.link("--path dailies --reads 20");
+    let link = portal.link("--path dailies --reads 80");
     let browser = Chromium::start(&cluster);
     browser.open(&link.url);
     browser.wait_for_text("More than this link has left");

@@ -143,3 +143,26 @@ fn wget_names_folders_that_link_to_each_other_and_copies_the_rest() {
     shell(&cluster, "cd got/out; ls web/final/v1/h264/cut.mp4 6/notes latest/plates/1.dpx");
     assert_eq!(link.get("", &[]).status, 200);
 }
+
+#[test]
+fn one_pass_is_enough_for_wget_and_not_far_more_among_folders_that_link_in_circles() {
+    let every_other = "for b in $(seq 9); do [ $a = $b ] || ln -s ../../$b $a/refs/$b; done";
+    let the_next = "ln -s ../../$((a % 9 + 1)) $a/refs/next";
+    let all_earlier = "for b in $(seq $((a / 2))); do ln -s ../$b $a/see-$b; done";
+    for links in [every_other, the_next, all_earlier] {
+        let cluster = Cluster::new();
+        cluster.share(&[("notes", 9)]);
+        publish(
+            &cluster,
+            &format!("for a in $(seq 9); do mkdir -p $a/refs; echo > $a/f; {links}; done"),
+        );
+        let portal = Portal::start(&cluster);
+        let link = portal.link("--passes 1");
+        let granted =
+            cluster.admin().json(&format!("show {}", link.id))["granted"].as_u64().unwrap();
+        guides_wget(&link, "got");
+        assert_eq!(link.get("notes", &[]).status, 200);
+        let used = link.served_in_all();
+        assert!(granted < 3 * used, "{used} of {granted} for `{links}`");
+    }
+}

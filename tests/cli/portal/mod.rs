@@ -5,6 +5,7 @@ mod chromium;
 mod deliveries;
 mod endings;
 mod folders;
+mod notices;
 mod page_state;
 mod rclone;
 mod strangers;
@@ -246,7 +247,7 @@ fn a_page_says_what_its_link_has_left_now() {
     let warns = || {
         let page = link.get("", &[]);
         assert_eq!(page.status, 200);
-        text(&page).contains("More than this link has left")
+        text(&page).contains("<em>More than this link has left")
     };
     assert!(warns());
     link.run("top-up --reads 100k");

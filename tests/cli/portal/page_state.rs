@@ -17,7 +17,7 @@ const SOUND: &str = "ffmpeg -v error -y -f lavfi -i sine=r=8000:d";
 const PICTURE: &str = "ffmpeg -v error -y -f lavfi -i testsrc=s=64x48 -frames:v 1";
 
 /// A share with the files that a shell command makes.
-fn made_by(command: &str) -> Cluster {
+pub(super) fn made_by(command: &str) -> Cluster {
     let cluster = Cluster::new();
     cluster.share(&[("notes", 9)]);
     publish(&cluster, command);
@@ -59,7 +59,7 @@ fn a_movie_goes_on_from_its_place_after_a_top_up() {
     make_movie(&cluster);
     cluster.share(&[]);
     let portal = Portal::start(&cluster);
-    let link = portal.link("--path dailies --reads 30");
+    let link = portal.link("--path dailies --reads 80");
     let browser = Chromium::start(&cluster);
     browser.open(&link.url);
     browser.click(".open");
@@ -146,6 +146,8 @@ fn an_open_page_of_a_link_that_follows_plays_and_saves_the_newest_version() {
     let link = portal.link("--reads 1000 --follow");
     let browser = Chromium::start(&cluster);
     browser.open(&link.url);
+    // A page that is hidden keeps its list, so each click comes before the list has followed.
+    browser.eval("void Object.defineProperty(document, 'hidden', {value: true})");
     publish(&cluster, &format!("{SOUND}=600 a.wav; : > second"));
     await_file(&link, "second");
     browser.click(".open");
