@@ -47,6 +47,8 @@ rclone 1.60.1 and 1.73.3 agreed in every case. These are 1.73's, at a portal on 
 
 rclone's WebDAV backend pauses 10 ms after each request, which is all of those seconds. Newer releases have `--webdav-pacer-min-sleep 0`.
 
+Behind nginx, which changed the path and spoke HTTP/1.0, both releases made a true copy and showed the advice. With or without its cache, the mount failed to read a grown file, and read it whole after its next listing.
+
 ## What is left
 
 - `rclone check` and `--checksum` compare only sizes, and say so, as before. rclone knows no BLAKE3 for WebDAV.

@@ -29,7 +29,7 @@ A stop and a hang-up had the same fault as the kill, with a smaller gap. The ser
 
 The plan was to log what the viewer has acknowledged. That was not built: a download resumes beyond the last logged byte anyway, so it would get the same row, for a call and a line at each chunk.
 
-It costs a new command and a new action in the ledger. A download that is resumed across a restart usually gets `unconfirmed`, where it got `delivered`. A resume and a gap are the same request there.
+It costs a new command and a new action in the ledger. A download that is resumed across a restart usually gets `unconfirmed`, where it got `delivered`. A resume and a gap are the same request there. Of 40 downloads over TLS that curl broke off and resumed, one fell in the margin and was `unconfirmed` too. Sending 1 GiB took 1.00 to 1.11 s of the processor in a test build, and 0.85 to 1.02 s in the release build of 0.7. No two release builds were compared.
 
 ## An earlier fix, now deleted
 
