@@ -520,6 +520,18 @@ fn a_withheld_file_stays_out_under_a_new_name() {
 }
 
 #[test]
+fn so_does_a_copy_of_it() {
+    let (cluster, _watch) = watch_with_links();
+    shell(&cluster, "cd reel; mkdir latest/bids; echo secret > latest/bids/a");
+    await_trouble(&cluster, "withholds `v3/bids`");
+    shell(&cluster, "cd reel; cp v3/bids/a v4/copy; echo public > v4/notes");
+    await_trouble(&cluster, "`v4/copy`");
+    shell(&cluster, "rm -r reel/v3/bids");
+    after_next_version(&cluster, "~1");
+    assert_eq!(names(&cluster, "v4"), "notes");
+}
+
+#[test]
 fn an_outdated_ignore_file_deletes_nothing_and_exposes_nothing() {
     for text in ["*.mov\n", "*.mov\n.countdownignore\n"] {
         let cluster = Cluster::with(1, 1);

@@ -1,5 +1,7 @@
 //! What `share` will and will not make the newest version.
 
+mod held_files;
+mod locked_records;
 mod ordinary_work;
 mod putting_back;
 

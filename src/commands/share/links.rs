@@ -3,9 +3,10 @@
 //! A plain `share` refuses. A watch withholds whatever is new there, and publishes the rest. It notes
 //! each sighting in its home at once, as the link may move on before anything can be published.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
@@ -55,7 +56,12 @@ impl Share {
         for (path, _) in rules.withheld().0.iter().filter(|(_, how)| **how == Withhold::Changes) {
             suspects.entry(path.clone()).or_default();
         }
-        rules.note_withheld_files(self.files_at_withheld_paths(rules), &context.home)?;
+        let places = self.withheld_places(rules);
+        let ids = places.iter().filter_map(|it| file_id(it));
+        rules.note_withheld_files(ids.collect(), &context.home)?;
+        for path in draft.copies_of(&places, &version)? {
+            suspects.entry(path).or_default();
+        }
         let files = rules.withheld_files();
         for Change { path, .. } in draft.changes.iter().filter(|_| !files.is_empty()) {
             if file_id(&self.folder.join(path.as_str())).is_some_and(|it| files.contains(&it)) {
@@ -109,13 +115,14 @@ impl Share {
         })
     }
 
-    fn files_at_withheld_paths(&self, rules: &Rules) -> Vec<FileId> {
+    /// All that is on disk at or below the withheld paths.
+    fn withheld_places(&self, rules: &Rules) -> Vec<PathBuf> {
         let places = rules.withheld().0.keys().map(|path| self.folder.join(path.as_str()));
         let (mut waiting, mut files) = (Vec::from_iter(places), Vec::new());
         while let Some(place) = waiting.pop() {
-            files.extend(file_id(&place));
             let inside = place.read_dir().ok().filter(|_| !place.is_symlink());
             waiting.extend(inside.into_iter().flatten().flatten().map(|it| it.path()));
+            files.push(place);
         }
         files
     }
@@ -136,6 +143,26 @@ impl Share {
 }
 
 impl Draft<'_> {
+    /// The changed files of `version` that have the bytes of a file at one of the `places`.
+    fn copies_of(&self, places: &[PathBuf], version: &Catalog) -> Result<Vec<SharePath>> {
+        let (mut by_size, mut copies) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        for Change { path, .. } in self.changes.iter().filter(|_| !places.is_empty()) {
+            if let Some(file) =
+                version.kind_of(path)?.and_then(|it| it.file()).filter(|it| it.size > 0)
+            {
+                by_size.entry(file.size).or_default().push((path, file.hash));
+            }
+        }
+        for place in places {
+            let found = place.symlink_metadata().ok().filter(|it| it.is_file());
+            let Some(alike) = found.and_then(|it| by_size.get(&it.len())) else { continue };
+            let read = |file| blake3::Hasher::new().update_reader(file).map(|it| it.finalize());
+            let Ok(hash) = File::open(place).and_then(read) else { continue };
+            copies.extend(alike.iter().filter(|it| hash == it.1.0).map(|it| it.0.clone()));
+        }
+        Ok(copies)
+    }
+
     /// What `version` shows anew at the `suspects`. All of one counts if an owner's new line names it.
     fn news_at(
         &self,

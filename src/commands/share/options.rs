@@ -5,60 +5,66 @@ use std::path::PathBuf;
 use anyhow::Result;
 use countdown_model::Name;
 
+const ANSWERS: &str = "Answers, for when `share` asks";
+
+const EXAMPLES: &str = "\
+Examples:
+  countdown share /mnt/show --name show                        publish what has changed
+  countdown share /mnt/show --name show --watch                and keep doing so
+  countdown share /scratch --name show --path sh010 --wait     add a job's frames
+
+If a change may be a slip, `share` names it and its answer, and exits with 2.";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub struct Share {
     /// The folder. It is read in place, and only `.countdown` in it is written
     pub(super) folder: PathBuf,
-    /// What to call the share
+    /// The share to make, or to publish the folder's changes to
     #[arg(long, value_name = "SHARE")]
     pub(super) name: Name,
-    /// Return only when the mirrors hold these files. Fail if one has no mirror
-    #[arg(long)]
-    pub(super) wait: bool,
-    /// Publish even if the folder has lost a disk, or over half of its files or bytes, and
-    /// delete what an emptied folder has lost
-    #[arg(long)]
-    pub(super) allow_shrink: bool,
-    /// Delete from the share the files that this folder has lost, and do not ask
-    #[arg(long, conflicts_with = "keep_deleted")]
-    pub(super) delete: bool,
-    /// Keep in the share the mirrored files that this folder no longer has, as for a scratch folder
-    #[arg(long, conflicts_with = "delete_unseen")]
-    pub(super) keep_deleted: bool,
-    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated. It is added to
-    /// the share's excludes, which hold for every owner
-    #[arg(long = "exclude", value_name = "GLOB", value_parser = pattern)]
-    pub(super) excludes: Vec<String>,
-    /// End one of the share's excludes, and publish what it left out. May be repeated
-    #[arg(long = "unexclude", value_name = "GLOB")]
-    pub(super) unexcludes: Vec<String>,
-    /// Publish what `.countdownignore` used to leave out, or what is in doubt after an upgrade or a
-    /// restore
-    #[arg(long)]
-    pub(super) allow_exposure: bool,
-    /// Let this folder win at every path that it has or had, even if that undoes changes that it has not seen
-    #[arg(long)]
-    pub(super) allow_revert: bool,
-    /// Delete from the share what this folder never had, or lost and left there, and name it
-    #[arg(long)]
-    pub(super) delete_unseen: bool,
-    /// Publish even if no mirror takes the new version's list of files, or one has yet to delete
-    /// the copy that was unshared
-    #[arg(long)]
-    pub(super) allow_unmirrored: bool,
-    /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
+    /// Publish only this file, folder or frame range. May be repeated
     #[arg(long = "path", value_name = "P")]
     pub(super) paths: Vec<String>,
-    /// Name and pass over what cannot be shared, rather than refuse. The share keeps what it has there
+    /// Succeed only once the mirrors have the files. Use it before you delete the folder
     #[arg(long)]
-    pub(super) skip_unshareable: bool,
-    /// Where the system cannot say who is writing, as on NFS, take a file as finished once it has stayed
-    /// the same for this long [default: 60]
-    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=86_400))]
-    pub(super) settle: Option<u64>,
-    /// Keep running, and publish changes as files settle
+    pub(super) wait: bool,
+    /// Keep running, and publish each file once it is finished
     #[arg(long, conflicts_with = "wait")]
     pub(super) watch: bool,
+    /// Keep what matches out of the share, for every owner. May be repeated
+    #[arg(long = "exclude", value_name = "GLOB", value_parser = pattern)]
+    pub(super) excludes: Vec<String>,
+    /// End an exclude, and publish what it kept out. May be repeated
+    #[arg(long = "unexclude", value_name = "GLOB")]
+    pub(super) unexcludes: Vec<String>,
+    /// On NFS and the like, take a file as finished once it has not changed for this long [default: 60]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=86_400))]
+    pub(super) settle: Option<u64>,
+    /// The files that are gone from this folder are to go from the share too
+    #[arg(long, conflicts_with = "keep_deleted", help_heading = ANSWERS)]
+    pub(super) delete: bool,
+    /// They are to stay in the share, as when a scratch folder is emptied for its next task
+    #[arg(long, conflicts_with = "delete_unseen", help_heading = ANSWERS)]
+    pub(super) keep_deleted: bool,
+    /// Also delete the share's files that came from other folders, or were kept. Limit it with --path
+    #[arg(long, help_heading = ANSWERS)]
+    pub(super) delete_unseen: bool,
+    /// Publish this folder's files even where that undoes later changes. Limit it with --path
+    #[arg(long, help_heading = ANSWERS)]
+    pub(super) allow_revert: bool,
+    /// Publish although a disk in the folder has gone, or over half of the share would
+    #[arg(long, help_heading = ANSWERS)]
+    pub(super) allow_shrink: bool,
+    /// Publish files that were kept out before, or may have been
+    #[arg(long, help_heading = ANSWERS)]
+    pub(super) allow_exposure: bool,
+    /// Publish although no mirror answers, or one still has the copy that was unshared
+    #[arg(long, help_heading = ANSWERS)]
+    pub(super) allow_unmirrored: bool,
+    /// Publish the rest if some files cannot be read or shared. The share keeps what it has there
+    #[arg(long, help_heading = ANSWERS)]
+    pub(super) skip_unshareable: bool,
     /// Whether a receiver is publishing writers' files. That changes none of the share's rules.
     #[arg(skip)]
     pub(super) is_delivery: bool,

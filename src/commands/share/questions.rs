@@ -25,6 +25,15 @@ pub(super) fn about(held: &BTreeMap<SharePath, Hold>) -> Option<String> {
                 "did not publish {paths}, which would replace a folder of those files; --delete \
                  publishes it"
             ),
+            Hold::Rotten => format!(
+                "did not publish {paths}, which may be damaged: it has other bytes under its old size \
+                 and date; put the sound file back, or `touch` it to publish it as it is"
+            ),
+            Hold::NameOfRotten => format!("keeps the old name {paths} until then"),
+            Hold::CopyOfDeleted => format!(
+                "did not publish {paths}, which is equal to a file here that the share has deleted; \
+                 remove it, or publish it with --allow-revert and a --path for each"
+            ),
             Hold::Outdated => format!(
                 "did not publish {paths}, which a later version has replaced or deleted; fetch the \
                  later one with `get --delete`, or put this one back with --allow-revert and a --path \

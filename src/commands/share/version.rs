@@ -45,7 +45,7 @@ impl Share {
             true => Allowed { revert: self.allow_revert, delete_unseen: self.delete_unseen },
             false => Allowed::default(),
         };
-        let (numbered, by_others) = numbered_versions(client, library, start).await?;
+        let (numbered, by_others) = numbered_versions(client, library, start, &self.folder).await?;
         let publishing = Publishing {
             group: client.group().roster().group,
             number: start.share.as_ref().map_or(0, |share| share.number),
@@ -244,8 +244,11 @@ async fn numbered_versions(
     client: &Client,
     library: &Library,
     start: &Start,
+    folder: &Path,
 ) -> Result<(Vec<(u64, Hash)>, BTreeSet<u64>)> {
-    let Some(share) = start.live().filter(|it| library.has_old_bases(&it.name)) else {
+    let group = client.group().roster().group;
+    let is_old = |name| library.has_old_bases(name) || library.has_old_record(name, folder, group);
+    let Some(share) = start.live().filter(|it| is_old(&it.name)) else {
         return Ok(Default::default());
     };
     let kept = client.kept_versions(share.name.clone()).await?;

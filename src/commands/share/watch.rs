@@ -110,7 +110,9 @@ impl Watch<'_> {
         backlog.add(vec![SharePath::root()]);
         loop {
             if state.review_at.is_some_and(|at| at <= Instant::now()) {
-                backlog.add(state.held.keys().cloned().collect());
+                // Each look at a rotten file reads all of it, and its answer has an event.
+                let others = state.held.iter().filter(|it| !it.1.is_about_rot());
+                backlog.add(others.map(|it| it.0.clone()).collect());
                 state.review_at = None;
             }
             if let Some(changed) = backlog.due(Instant::now()) {
@@ -146,11 +148,16 @@ impl Watch<'_> {
     /// will have rested.
     async fn attempt(
         &self,
-        changed: Vec<SharePath>,
+        mut changed: Vec<SharePath>,
         state: &mut State,
     ) -> Result<(BTreeSet<SharePath>, Option<Instant>)> {
         let Self { share, context, client, library, ref only } = *self;
         let watched = self.watched();
+        // A renamed file is known for rotten only beside its old name.
+        let rotten = Vec::from_iter(state.held.iter().filter(|it| it.1.is_about_rot()));
+        if rotten.iter().any(|(path, _)| changed.iter().any(|it| path.is_within(it))) {
+            changed.extend(rotten.into_iter().map(|it| it.0.clone()));
+        }
         let is_narrow = changed.iter().all(|path| watched.covers(path));
         let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
         let looking = match &mut state.looking {

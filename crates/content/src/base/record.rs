@@ -2,6 +2,7 @@
 
 mod fetched;
 mod groups;
+mod notes;
 
 use std::fs;
 use std::io;
@@ -158,6 +159,15 @@ impl Record {
     /// When the record was copied to where it is, if that was by a tool that keeps dates.
     pub(crate) fn copied_at(&self) -> Option<SystemTime> {
         Store::copied_at(&self.dir())
+    }
+
+    /// Whether the folder has a record of some other share.
+    pub(crate) fn has_other_shares(&self) -> bool {
+        let records = fs::read_dir(self.folder.join(RECORD_FOLDER)).into_iter().flatten().flatten();
+        records.filter(|it| Store::exists(&it.path())).any(|it| {
+            let name = it.file_name().to_str().and_then(|it| it.parse::<Name>().ok());
+            name.is_some_and(|it| it != self.share)
+        })
     }
 
     pub(super) fn folder(&self) -> &Path {

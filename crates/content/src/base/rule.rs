@@ -107,6 +107,16 @@ impl Sides {
         })
     }
 
+    /// Whether the folder differs from its base.
+    pub fn is_changed(&self) -> bool {
+        !self.is_unread && self.folder != self.base()
+    }
+
+    /// Whether only the folder has the path.
+    pub fn is_added(&self) -> bool {
+        self.is_changed() && self.newest.is_none() && self.base().is_none()
+    }
+
     /// Whether the folder still has a file that it fetched, or has been given another folder's edit.
     fn has_anothers_file(&self) -> bool {
         let Recorded { had, noted, standing, .. } = self.recorded;

@@ -10,6 +10,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 
 use super::disk::{Status, Tree};
+use super::inode::Inode;
 use crate::FileEntry;
 use crate::file_tree::FileTree;
 
@@ -24,6 +25,8 @@ pub(super) struct FileCopy {
 pub(super) struct Spot {
     pub site: Arc<Site>,
     pub stamp: u64,
+    /// Only of a file that an owner has shared, since release 0.8.
+    pub inode: Option<Inode>,
     pub pack: u32,
     pub tree_at: u64,
 }

@@ -16,6 +16,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
+use super::inode::Inode;
 use crate::fault::Fault;
 use crate::{Attributes, Modified, Unserved, Wait};
 
@@ -75,6 +76,7 @@ pub(super) struct Status {
     pub linkable_stamp: u64,
     /// The bits of `stamp` that may differ once the disk is mounted again.
     loose_bits: u64,
+    pub inode: Inode,
     pub modified: Modified,
     disk_bytes: u64,
     executable: bool,
@@ -108,7 +110,7 @@ impl Status {
     ) -> io::Result<Self> {
         let flags = flags | AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
         let statx = |wanted| rustix::fs::statx(&folder, name, flags, wanted);
-        let status = statx(StatxFlags::BASIC_STATS | MOUNT_ID_UNIQUE)?;
+        let status = statx(StatxFlags::BASIC_STATS | StatxFlags::BTIME | MOUNT_ID_UNIQUE)?;
         // The mount table has the other kind of id.
         let is_mount = status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
             && !mounts::is_bound_onto_itself(statx(StatxFlags::MNT_ID)?.stx_mnt_id);
@@ -132,6 +134,7 @@ impl Status {
             stamp,
             linkable_stamp,
             loose_bits,
+            inode: Inode::of(&status),
             modified: Modified::new(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
             disk_bytes: status.stx_blocks.saturating_mul(512),
             executable: status.stx_mode & 0o100 != 0,

@@ -27,7 +27,7 @@ pub enum LibraryError {
     Unshareable(Vec<Unshareable>),
     #[error("the folder has lost so much that a disk may be missing")]
     Shrunk(Loss),
-    #[error("the folder was never shared under this name, and has under half as much as the share")]
+    #[error("the folder is new to the share, and does not look like it")]
     Stranger,
     #[error("the folder and the share's newest version have changed the same paths")]
     Conflicts(Vec<SharePath>),

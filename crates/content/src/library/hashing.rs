@@ -225,6 +225,7 @@ impl<'a> Hasher<'a> {
             } else {
                 status.stamp
             },
+            inode: matches!(self.origin, Origin::Owner).then_some(status.inode),
             pack: self.pack_number,
             tree_at,
         };

@@ -124,7 +124,7 @@ impl Inventory {
         let state = self.state.read();
         let Item { site, size, stamp, pack, tree_at } = state.items.get(&key(entry.hash))?.clone();
         let site = site.or_else(|| Some(object_site(state.objects.clone()?, entry.hash)))?;
-        let spot = Spot { site, stamp, pack, tree_at };
+        let spot = Spot { site, stamp, inode: None, pack, tree_at };
         (size == entry.size).then_some(FileCopy { entry, spot })
     }
 
@@ -274,7 +274,7 @@ impl Inventory {
 
     fn items_of(&self, copies: &[FileCopy]) -> Vec<(Key, Item)> {
         let item = |copy: &FileCopy| {
-            let Spot { site, stamp, pack, tree_at } = copy.spot.clone();
+            let Spot { site, stamp, pack, tree_at, .. } = copy.spot.clone();
             let site = Some(site).filter(|it| *it != self.object(copy.entry.hash));
             (key(copy.entry.hash), Item { site, size: copy.entry.size, stamp, pack, tree_at })
         };

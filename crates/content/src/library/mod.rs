@@ -16,6 +16,7 @@ mod finished;
 mod forgetting;
 mod format1;
 mod hashing;
+mod inode;
 mod inventory;
 mod lacking;
 mod layout;

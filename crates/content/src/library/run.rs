@@ -78,7 +78,10 @@ impl Run {
                     entry.attributes = on_disk;
                 }
                 let site = self.site.spelled(item.spelling.as_deref());
-                Box::new(FileCopy { entry, spot: Spot { site, ..spot } })
+                Box::new(FileCopy {
+                    entry,
+                    spot: Spot { site, inode: Some(item.status.inode), ..spot },
+                })
             });
         });
     }

@@ -17,6 +17,7 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::num::NonZeroU64;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,7 @@ use tempfile::NamedTempFile;
 
 use super::LibraryError;
 use super::copy::{FileCopy, Site, Spot};
+use super::inode::Inode;
 use super::layout::{self, FOLDERS, ShareDir};
 use super::small_files::{self, Checksum, checksum};
 use crate::codec::{Format, Reader, Truncated, write_text};
@@ -40,6 +42,8 @@ use crate::row::{Row, Target};
 const NO_COPY: u8 = 0;
 const IN_SAME_FOLDER: u8 = 1;
 const IN_NEW_FOLDER: u8 = 2;
+/// Added to either of those if the copy ends with its [`Inode`].
+const WITH_INODE: u8 = 4;
 
 const MENDED: Format = Format { magic: *b"CNTDNMND", version: 1 };
 
@@ -204,12 +208,13 @@ impl Held {
             Self::Nothing if matches!(row.target, Target::Link(_)) => {}
             Self::Nothing => out.push(NO_COPY),
             Self::File(spot) => {
+                let with_inode = if spot.inode.is_some() { WITH_INODE } else { 0 };
                 if folder.replace(&spot.site.folder).map(Path::as_os_str)
                     == Some(spot.site.folder.as_os_str())
                 {
-                    out.push(IN_SAME_FOLDER);
+                    out.push(IN_SAME_FOLDER | with_inode);
                 } else {
-                    out.push(IN_NEW_FOLDER);
+                    out.push(IN_NEW_FOLDER | with_inode);
                     let fetched = spot.site.folder.strip_prefix(store).ok();
                     let fetched = fetched.filter(|it| !it.as_os_str().is_empty());
                     write_text(fetched.unwrap_or(&spot.site.folder).as_os_str().as_bytes(), out);
@@ -218,6 +223,7 @@ impl Held {
                 out.extend(spot.stamp.to_le_bytes());
                 out.extend(spot.pack.to_le_bytes());
                 out.extend(spot.tree_at.to_le_bytes());
+                out.extend(spot.inode.iter().flat_map(|it| it.0.get().to_le_bytes()));
             }
             Self::Folder(below) => {
                 let (place, totals) = below.address.stored();
@@ -238,7 +244,8 @@ impl Held {
             Target::Folder(_) => return Ok(Self::Folder(Below::new(Address::read(chunk)?))),
             Target::File(_) => {}
         }
-        match chunk.u8()? {
+        let tag = chunk.u8()?;
+        match tag & !WITH_INODE {
             NO_COPY => return Ok(Self::Nothing),
             IN_NEW_FOLDER => *site = Some(sites.named(chunk.text()?)),
             _ => {}
@@ -252,6 +259,11 @@ impl Held {
             stamp: chunk.u64()?,
             pack: chunk.u32()?,
             tree_at: chunk.u64()?,
+            inode: if tag & WITH_INODE == 0 {
+                None
+            } else {
+                NonZeroU64::new(chunk.u64()?).map(Inode)
+            },
         }))
     }
 }

@@ -141,6 +141,7 @@ impl Image {
         Ok(Some(Spot {
             site: sites.named(&folder).spelled(spelling.as_deref()),
             stamp: record.u64()?,
+            inode: None,
             pack: record.u32()?,
             tree_at: record.u64()?,
         }))

@@ -93,6 +93,9 @@ impl Library {
         let mut larger = versions_to_keep_up_with(&run, options, excluded.bytes)?;
         // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
         let is_new = is_whole && comparison.as_ref().is_some_and(|it| !it.has_base);
+        if is_new && !larger.is_empty() && comparison.iter().any(|it| it.is_another_shares(&run)) {
+            return Err(LibraryError::Stranger);
+        }
         if options.may_lose_half && !is_new {
             larger.iter_mut().for_each(|it| (it.files, it.bytes) = (0, 0));
         }
@@ -139,6 +142,9 @@ impl Library {
                 return Err(LibraryError::NoBase);
             }
             kept.extend(unchanged);
+            if !options.deletes_nothing {
+                comparison.hold_rotten_files((&run, &scan));
+            }
             comparison.review_losses((&run, &scan), &only, newest)?;
             if !options.deletes_nothing {
                 comparison.add_renames((&run, &scan), &only, newest)?;
@@ -146,6 +152,9 @@ impl Library {
             }
             comparison.keep_shared_dates(&run, &mut scan, newest);
             let held = comparison.set_held_files_aside();
+            if newest.is_none() && comparison.has_in_newest(&held) {
+                return Err(LibraryError::NoBase);
+            }
             leave_out(&mut scan, &held);
             kept.extend(comparison.put_off.union(&held).cloned());
         }

@@ -6,6 +6,7 @@ mod copies;
 mod emptied;
 mod gathering;
 mod holding;
+mod old_fetches;
 mod outdated;
 mod restored;
 mod unchanged;
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
@@ -64,7 +65,7 @@ pub struct Publishing {
     /// Whether to publish what only such a text used to keep out.
     pub allows_exposure: bool,
     /// The numbers and roots of the versions that the group remembers. Needed only while the library
-    /// [has bases of release 0.5](Library::has_old_bases).
+    /// [has bases of release 0.5](Library::has_old_bases), or the folder [an old record](Library::has_old_record).
     pub numbered: Vec<(u64, Hash)>,
     /// The numbers of those that other devices are known to have published.
     pub by_others: BTreeSet<u64>,
@@ -91,6 +92,18 @@ pub enum Hold {
     InPlaceOfLost,
     /// The folder has an earlier take than the share, and was shared for nothing else.
     Outdated,
+    /// It has other bytes, though only its name, mode or owner seems to have changed.
+    Rotten,
+    /// The earlier name of such a file.
+    NameOfRotten,
+    /// It is new, and has the bytes of a file in the folder that the share has deleted.
+    CopyOfDeleted,
+}
+
+impl Hold {
+    pub fn is_about_rot(self) -> bool {
+        matches!(self, Self::Rotten | Self::NameOfRotten)
+    }
 }
 
 /// What a version changes. [`Library::note`] it before publishing, and [`Library::confirm`] it after.
@@ -168,7 +181,7 @@ pub(super) struct Comparison<'a> {
     ahead: Option<(Hash, u64)>,
     /// The rows that [are former](Recorded::is_former), which the rule does not see.
     former: Edits,
-    pub held: BTreeMap<SharePath, Hold>,
+    held: BTreeMap<SharePath, Hold>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.
@@ -234,7 +247,8 @@ impl Library {
         if let Err(error) = disks.save_in(&share_dir) {
             tracing::warn!("cannot list the folder's disks in the home: {error}");
         }
-        let recorded = proposal.record(Others::Required, &proposal.merge.after(number), |head| {
+        let published = proposal.merge.after(number);
+        let recorded = proposal.record(Others::Required, &published, |head| {
             head.disks = Some(disks.inner());
             head.equals = proposal.is_in_step.then_some((root, number));
             head.ignore_text = proposal.ignore_text.or(head.ignore_text);
@@ -245,6 +259,9 @@ impl Library {
         if let Err(error) = recorded {
             tracing::debug!("cannot confirm the folder's record: {error}");
             return Ok(());
+        }
+        if let Err(error) = proposal.record.leave_notes(&published) {
+            tracing::warn!("cannot tell the folder's other users what was published: {error}");
         }
         if proposal.is_main && proposal.is_in_step {
             sole_folder::note(&share_dir, &proposal.folder.0);
@@ -258,6 +275,14 @@ impl Library {
     /// Whether some folder may still go on from what release 0.5 kept of it here.
     pub fn has_old_bases(&self, name: &Name) -> bool {
         old_bases::exist(&self.layout.share_dir(name))
+    }
+
+    /// Whether release 0.6 was the last to share `folder`.
+    pub fn has_old_record(&self, name: &Name, folder: &Path, group: GroupId) -> bool {
+        let head = folder
+            .canonicalize()
+            .and_then(|it| self.layout.share_dir(name).record_of(&it, group).head());
+        head.is_ok_and(|it| it.last.is_some() && it.identity.is_none())
     }
 
     /// For a share that has ended: drops the bases that the library keeps. The next [`Self::forget`] frees their disk.

@@ -8,7 +8,7 @@ use std::path::Path;
 use countdown_model::{GroupId, Refusal, Scope, SharePath};
 
 use super::{Comparison, identity, unreadable};
-use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded};
+use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded, State};
 use crate::library::run::Run;
 use crate::library::stored_version::StoredVersion;
 
@@ -84,6 +84,12 @@ impl Comparison<'_> {
         let is_a_copy =
             !new.is_empty() && shared.any(|(path, ..)| !only.covers(&path) && run.has(&path));
         if is_a_copy { new } else { Vec::new() }
+    }
+
+    /// Whether a new folder has been shared under another name, and has none of this share's files.
+    pub fn is_another_shares(&self, run: &Run) -> bool {
+        let mut files = self.paths.iter().filter(|it| State::content(it.1.newest).is_some());
+        self.record.has_other_shares() && !self.is_fresh && !files.any(|it| run.has(it.0))
     }
 
     /// Only where the folder differs from its own record, as it may be a copy from before those rows.

@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use countdown_model::{Hash, Scope, SharePath};
 use rustix::fs::FileType;
 
-use super::{Comparison, Publishing, copies, restored, state_in, unreadable};
+use super::old_fetches::Publishers;
+use super::{Comparison, Publishing, copies, old_fetches, restored, state_in, unreadable};
 use crate::base::{Edits, Origin, Others, Recorded, Sides, Standing, State};
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -85,11 +86,19 @@ impl<'a> Comparison<'a> {
         let superseding = copies::rows_left_in_home(run, &head, publishing.group, only);
         let agreed_until = head.equals.map_or(0, |(_, number)| number);
         let shown = imported.iter().filter(|(path, _)| is_fresh || only.reveals(path));
-        let (mut paths, mut corrected) = (HashMap::with_capacity(rows.len()), Edits::new());
+        let mut paths = HashMap::with_capacity(rows.len());
+        let mut corrected = match others {
+            Others::Dropped => Edits::new(),
+            _ => old_fetches::marked(&record, &head, publishing.group, Publishers::of(publishing))
+                .map_err(|cause| unreadable(&record, &cause))?,
+        };
         corrected.extend(left_over.iter().map(|path| (path.clone(), Recorded::default())));
         let rows = rows.into_iter().filter(|(path, _)| !left_over.contains(path));
         let mut former = Edits::new();
         for (path, mut recorded) in shown.map(|(path, row)| (path.clone(), *row)).chain(rows) {
+            if corrected.get(&path).is_some_and(|it| it.standing == Standing::Fetched) {
+                recorded.standing = Standing::Fetched;
+            }
             if recorded.is_former() {
                 former.insert(path, recorded);
                 continue;
@@ -188,12 +197,31 @@ impl<'a> Comparison<'a> {
             sides.is_unread = path.lineage().any(|it| unread.contains(it));
             unchanged.extend((sides.is_unread && sides.newest.is_some()).then(|| path.clone()));
         }
+        self.add_others_notes(only);
         self.add_retakes();
         self.record_unrecorded_fetches();
         self.add_superseding_rows();
         self.add_excludes(run, excludes);
         self.add_withdrawals_since_backup();
         unchanged
+    }
+
+    /// Where the share has changed, that may be another user's work in this very folder.
+    fn add_others_notes(&mut self, only: &Scope) {
+        let mut notes = self.record.notes(only);
+        for (path, sides) in &mut self.paths {
+            if sides.is_unread || [sides.folder, sides.base()].contains(&sides.newest) {
+                continue;
+            }
+            let seen_in = self.former.get(path).unwrap_or(&sides.recorded).seen_in;
+            // An `unshare` or a lost version is nobody's deletion.
+            let seen_in = seen_in.max(self.publishing.resumed.saturating_sub(1));
+            let note = notes.of(path).filter(|it| it.had == sides.newest && it.seen_in > seen_in);
+            if let Some(note) = note.filter(|_| !self.is_fresh) {
+                sides.recorded = note;
+                self.corrected.insert(path.clone(), note);
+            }
+        }
     }
 
     /// A file that the folder makes again may replace the one that the share has kept for it.

@@ -1,14 +1,19 @@
 //! Finds the files that a run leaves out, though its owner may have meant them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::iter::successors;
 
 use countdown_model::{Scope, SharePath};
 
 use super::{Comparison, Hold};
 use crate::base::{Merge, Sides, Standing, State};
+use crate::library::copy::FileCopy;
+use crate::library::disk::Status;
+use crate::library::run::Run;
+use crate::library::scan::Scan;
 
 impl Comparison<'_> {
-    /// Has the held files that the folder has count as unchanged, and returns them.
+    /// Has the held paths count as unchanged, and returns them. The lost ones are spared instead.
     pub fn set_held_files_aside(&mut self) -> BTreeSet<SharePath> {
         let present = self.held.iter().filter(|it| *it.1 != Hold::Lost);
         let present = BTreeSet::from_iter(present.map(|it| it.0.clone()));
@@ -16,6 +21,44 @@ impl Comparison<'_> {
             self.paths.entry(path.clone()).or_default().is_unread = true;
         }
         present
+    }
+
+    pub fn has_in_newest(&self, paths: &BTreeSet<SharePath>) -> bool {
+        paths.iter().any(|it| self.paths[it].newest.is_some())
+    }
+
+    /// A write moves a file's date, unless a tool puts that back. Then only its time of change tells an edit
+    /// from rot, and a new name, mode or owner moves that too.
+    pub fn hold_rotten_files(&mut self, (run, scan): (&Run, &Scan)) {
+        let Some(last) = self.head.last.and_then(|it| run.version(it)) else { return };
+        let mut earlier = HashMap::<_, Vec<_>>::new();
+        for (path, _) in self.paths.iter().filter(|it| it.1.base().is_some() && it.1.is_changed()) {
+            let Ok(Some(FileCopy { entry, spot })) = last.copy_of(path) else { continue };
+            let Some(inode) = spot.inode else { continue };
+            let file = (inode.file(), entry.size, entry.attributes.modified);
+            earlier.entry(file).or_default().push((path, inode, entry.hash));
+        }
+        for item in scan.files().filter(|it| !earlier.is_empty() && !it.status.has_one_time()) {
+            let Status { inode, size, modified, .. } = item.status;
+            let names = earlier.get(&(inode.file(), size, Some(modified)));
+            let Some((names, copy)) = names.zip(item.copy.as_ref()) else { continue };
+            let is_edit = names.iter().any(|it| *it.0 == item.path && it.1 == inode);
+            if is_edit || names.iter().any(|it| it.2 == copy.entry.hash) {
+                continue;
+            }
+            let gone = names.iter().filter(|it| self.paths[it.0].folder.is_none());
+            self.held.extend(gone.map(|it| (it.0.clone(), Hold::NameOfRotten)));
+            if self.paths[&item.path].folder != self.paths[&item.path].newest {
+                self.held.insert(item.path.clone(), Hold::Rotten);
+            }
+        }
+        // The folders that an old name was in stay with it.
+        let old_names = self.held.iter().filter(|it| *it.1 == Hold::NameOfRotten);
+        let above = old_names.flat_map(|it| successors(it.0.parent(), SharePath::parent));
+        let above = above.filter(|it| self.paths.get(it).is_some_and(Sides::is_lost));
+        let above = Vec::from_iter(above.map(|it| (it, Hold::NameOfRotten)));
+        self.held.extend(above);
+        self.set_held_files_aside();
     }
 
     /// To be behind is ordinary. But an item of `only` that has just earlier takes, or just what was fetched

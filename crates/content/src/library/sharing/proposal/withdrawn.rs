@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 
 use countdown_model::{Refusal, Scope, SharePath};
 
-use super::{Comparison, date_in, state_in, unreadable};
+use super::{Comparison, Hold, date_in, state_in, unreadable};
 use crate::Modified;
 use crate::base::{Others, Recorded, Sides, Standing, State, trace_of};
 use crate::library::run::Run;
@@ -15,14 +15,14 @@ use crate::library::stored_version::StoredVersion;
 
 impl Comparison<'_> {
     /// Finds the new names of files that the folder had, and that the share has since deleted or replaced.
-    /// The old name must have gone, since many frames may have the same bytes.
+    /// If a deleted file still has its old name too, the new one is only held, as many frames have the same bytes.
     pub fn add_renames(
         &mut self,
         (run, scan): (&Run, &Scan),
         only: &Scope,
         newest: Option<&StoredVersion>,
     ) -> Result<(), Refusal> {
-        let is_added = |it: &Sides| it.newest.is_none() && it.base().is_none() && !it.is_unread;
+        let is_added = Sides::is_added;
         let added = self.paths.values().filter(|it| is_added(it));
         let mut added = HashSet::<_>::from_iter(added.filter_map(|it| State::content(it.folder)));
         let is_current = self.is_in_step && !self.is_fresh && self.ahead.is_none();
@@ -54,7 +54,8 @@ impl Comparison<'_> {
         });
         let older = older.filter_map(|it| State::content(self.paths[&it.path].folder));
         let older = LazyCell::new(|| HashSet::<_>::from_iter(older));
-        let (mut withdrawn, mut traces) = (HashSet::new(), HashMap::new());
+        let (mut withdrawn, mut copied, mut traces) =
+            (HashSet::new(), HashSet::new(), HashMap::new());
         let mut look_at = |path: &SharePath, recorded: &Recorded| {
             let Some(content) = State::content(recorded.had).and_then(|it| added.get(&it)) else {
                 return;
@@ -63,8 +64,12 @@ impl Comparison<'_> {
             let sides = Sides { recorded: *recorded, newest, ..Sides::default() };
             let was_given_up =
                 recorded.is_former() || self.paths.get(path).is_some_and(|it| it.is_cleared);
-            if recorded.had == newest || run.has(path) || (was_given_up && !older.contains(content))
-            {
+            if recorded.had == newest || (was_given_up && !older.contains(content)) {
+                return;
+            }
+            if run.has(path) {
+                let is_deleted = is_listed && newest.is_none() && recorded.is_settled();
+                copied.extend(is_deleted.then_some(*content));
                 return;
             }
             // The share may lack the old name without having deleted it. Then only a trace tells.
@@ -86,8 +91,11 @@ impl Comparison<'_> {
             others.map_err(|cause| unreadable(&self.record, &cause))?;
         }
         drop(older);
-        for sides in self.paths.values_mut().filter(|it| is_added(it)) {
+        for (path, sides) in self.paths.iter_mut().filter(|it| is_added(it.1)) {
             let Some(content) = State::content(sides.folder) else { continue };
+            if copied.contains(&content) && !self.publishing.allowed.revert {
+                self.held.insert(path.clone(), Hold::CopyOfDeleted);
+            }
             sides.is_withdrawn |= withdrawn.contains(&content);
             sides.former_trace = traces.get(&content).copied().flatten();
         }
@@ -101,17 +109,13 @@ impl Comparison<'_> {
         (run, scan): (&Run, &Scan),
         newest: Option<&StoredVersion>,
     ) -> Result<(), Refusal> {
-        // Neither release 0.6 nor a mirror's tree marks rows as fetched. Until a folder is shared, all
-        // are, unless they stand in for a lost record.
-        let has_only_fetched = self.head.last.is_none() && self.imported.is_empty();
-        let is_fetched = |it| it == Standing::Fetched || (has_only_fetched && it == Standing::Sure);
         let mut drafts = Vec::new();
         for item in scan.files() {
             let Some(sides) = self.paths.get_mut(&item.path) else { continue };
             let entry = item.copy.as_ref().map(|it| it.entry);
             let with_other_mode =
                 entry.map(|it| State::of_file(it.hash, !it.attributes.executable));
-            if !is_fetched(sides.recorded.standing)
+            if sides.recorded.standing != Standing::Fetched
                 || with_other_mode.is_some_and(|it| Some(it) == sides.newest)
                 || sides.folder == sides.newest
                 || sides.base() != sides.newest
