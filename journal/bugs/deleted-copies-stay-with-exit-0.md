@@ -1,6 +1,6 @@
 # A job's deleted copies stay in the share, with exit 0
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -14,7 +14,7 @@ A job of a mirrored share has five equal files, deletes four, and adds a frame. 
 
 An untouched file stands for only one lost copy. The other three counted as lost, so the job seemed to have gone on to its next task.
 
-## Fix
+## Earlier attempts
 
 None. A job whose equal `.done` marks go with its frames has the same events, so neither deleting nor keeping is right for both. `share` names the files, and `--delete-unseen --path FILE` deletes each.
 
@@ -22,6 +22,10 @@ None. A job whose equal `.done` marks go with its frames has the same events, so
 
 Counting those copies neither as lost nor as kept was worked through. It changes no earlier story, but a job that deletes two other files with its copies would still exit with 0.
 
+## Fix
+
+[A job states its deletions](../a-job-states-its-deletions.md). Nothing counts duplicates any more, and no lost file stays with exit 0 unless `--keep-deleted` says so. The answer is the new `--delete`, which no farm has as a standing option. A scratch folder without `--keep-deleted` now exits with 2.
+
 ## Test
 
-`scripts/known-bugs/writes/deleted-copies-stay-with-exit-0.py` is expected to fail.
+"Four of five equal files go" in `tests/cli/slips_and_twins.rs`. The bug's script showed on release 0.7, and passed after the fix.

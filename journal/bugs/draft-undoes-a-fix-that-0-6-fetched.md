@@ -1,6 +1,6 @@
 # An old draft undoes a fix that release 0.6 fetched
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,7 +16,7 @@ docs/publishing.md says that once a folder has fetched another folder's edit, `s
 
 The check in `proposal/withdrawn.rs` needs `Standing::Fetched`, and every row of release 0.6 reads as `Standing::Sure`. One more `get --delete` after the upgrade ends it. 3 of 3.
 
-## Fix
+## Earlier attempts
 
 Only a folder's first `share` is mended: until a folder has been shared, every row of its record counts as fetched. That also covers a copy of a mirror's `newest` tree, which had the same bug with no upgrade. The rows are not rewritten, so the bug stays for a folder that has been shared, before the upgrade or since. No row of such a folder says whether a fetch or a `share` wrote it.
 
@@ -28,8 +28,12 @@ Only a folder's first `share` is mended: until a folder has been shared, every r
 
 Run `get --delete` once in each owner's copy after the upgrade.
 
+## Fix
+
+The first `share` on a record of release 0.6 rewrites its files' rows as fetched, in all of the record, if another device has published the share. A row keeps its standing if this device published the version that it names. Without that exception `get --replace` of an earlier version would overwrite the folder's own work, which only unfetched rows guard against. A record that was never shared is rewritten whole, which replaces the special case above.
+
+An owner's own older draft needs `--allow-revert` once, if the group has forgotten who published that file. A record that release 0.7 has since shared cannot be told from one of its own, so for such a folder `get --delete` is still the way.
+
 ## Test
 
-`scripts/known-bugs/operator/draft-undoes-a-fix-that-0-6-fetched.py` is expected to fail. It is skipped unless `OLD_PROGRAM` names release 0.6. Its folder is now shared once before the draft.
-
-`a_draft_does_not_replace_a_fix_in_the_first_share_of_a_copy_of_a_mirrors_tree` in `tests/cli/fetched_copies.rs` shows the mended part.
+The test in `crates/content/src/library/sharing/proposal/old_fetches.rs`, and `a_draft_does_not_replace_a_fix_in_the_first_share_of_a_copy_of_a_mirrors_tree`. The bug's script, with release 0.6, showed on release 0.7 and passed after the fix.

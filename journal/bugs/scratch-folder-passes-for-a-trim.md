@@ -17,10 +17,16 @@ Without `--keep-deleted`, `share` deletes and names a scratch folder's mirrored 
 
 These are the same events as an owner's plain deletions.
 
-## Fix
+## Earlier attempts
 
 A rule by file types kept some of these frames, but [also kept deleted files](deleted-file-with-a-digit-stays.md). [The present rule](../emptied-folders-ask.md) asks in the neighbouring cases. To ask in these would refuse every deletion from a mirrored share. Mirrors keep the frames until a prune.
 
+## Fix
+
+[A job states its deletions](../a-job-states-its-deletions.md), which ends the case of a folder that only ever had `--path`. Such a folder's trim now needs `--delete`.
+
+**Left:** a folder that was once shared whole and keeps at least as many files as it loses, and a main folder's watch. Those are the very events of `rm FILE; share`, the commonest deletion.
+
 ## Test
 
-`scripts/known-bugs/writes/scratch-folder-passes-for-a-trim.py` is expected to fail.
+`in_a_jobs_folder_that_adds_none` in `tests/cli/slips_and_twins.rs` has the mended case. `scripts/known-bugs/writes/scratch-folder-passes-for-a-trim.py` now shares its folder whole first, and is expected to fail.

@@ -14,10 +14,18 @@ The group may write only below the top folder, and the lead makes the first `sha
 
 The artist cannot write in `.countdown`, so its record is in its home, which the lead cannot read.
 
-## Fix
+## Earlier attempts
 
 [A fix](locked-top-folder-loses-a-deletion.md) mended the umask 002. Letting the group write the record under the umask 022 was not built: users who may only read the folder could then damage it. A record for each user in a folder that the user may write has not been tried.
 
+## Fix
+
+A user whose record goes to its home also notes each change that it publishes, in `.countdown/SHARE by others` in the highest folder above the path that it may write. Where the share differs from both the folder and its record, `share` looks for such notes above that path. It takes one that is later than its own row, and has just what the share has. That costs one look for each folder in which it is behind.
+
+The plan moved the whole record there. A user may have several such folders, and every run would have had to find them before its scan.
+
+**Left:** the lead deletes the very folder that has the notes. That is the same evidence as a job's frames from another folder, which must stay.
+
 ## Test
 
-`scripts/known-bugs/writes/unshared-record-loses-a-deletion.py` is expected to fail.
+`tests/cli/publishing/locked_records.rs`. `scripts/known-bugs/writes/unshared-record-loses-a-deletion.py` now deletes the whole shot, and is expected to fail.

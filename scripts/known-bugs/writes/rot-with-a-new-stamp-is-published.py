@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A file rots, and is given another mode. `share` publishes the rotten bytes. The control leaves
-its mode alone."""
+"""A file rots, is renamed, and is shared by its new name alone. `share` publishes the rotten bytes. The
+control names the old path too."""
 
 import os
 
@@ -20,11 +20,11 @@ def test(s: Studio) -> tuple[bool, str]:
     s.system("cc", "-shared", "-fPIC", "-xc", s.local(ROT), "-o", s.top / "rot.so")
     show = fill(s.top / "show", {"frame": b"sound"})
     s.ok("peer-1", "share", show, "--name", "show")
-    if not CONTROL:
-        (show / "frame").chmod(0o600)
+    (show / "frame").rename(show / "take")
     os.environ["LD_PRELOAD"] = str(s.top / "rot.so")
-    done = s.run("peer-1", "share", show, "--name", "show")
-    return b"version 2" not in done.stdout, f"`share`: {why(done)} {done.stdout!r}"
+    paths = ("--path", "take", *["--path", "frame"] * CONTROL)
+    done = s.run("peer-1", "share", show, "--name", "show", *paths)
+    return done.returncode == 2, f"`share`: {why(done)} {done.stdout!r}"
 
 
 main(test, peers=1)

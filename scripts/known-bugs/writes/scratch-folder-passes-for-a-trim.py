@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A job's two frames are cleared, its three assets stay, and the next task renders nothing. `share`
-deletes the mirrored frames. The control gives --keep-deleted."""
+"""A scratch folder was once shared whole. Its two frames are cleared, its three assets stay, and the next
+task renders nothing. `share` deletes the mirrored frames. In the control it only ever had --path."""
 
 from harness import CONTROL, Studio, fill, main, why
 
@@ -9,8 +9,9 @@ def test(s: Studio) -> tuple[bool, str]:
     s.ok("peer-1", "share", fill(s.top / "show", {"plate": b"plate"}), "--name", "show")
     s.ok("peer-1", "mirror", "add", "show", "--to", "peer-2")
     job = fill(s.top / "job", {f"sh/{name}": name.encode() for name in "12abc"})
-    line = ("share", job, "--name", "show", "--path", "sh", "--wait", *["--keep-deleted"] * CONTROL)
-    s.ok("peer-1", *line)
+    whole = ("share", job, "--name", "show", "--wait")
+    line = (*whole, "--path", "sh")
+    s.ok("peer-1", *(line if CONTROL else whole))
     for frame in "12":
         (job / "sh" / frame).unlink()
     done = s.run("peer-1", *line)

@@ -1,24 +1,29 @@
 #!/usr/bin/env python3
-"""An artist who cannot write the folder's record shares a file, and the lead deletes it. The lead's
-`share` keeps it in the share. In the control the artist can write the record. Root can write
-anywhere, so a directory in the place of the record's draft stands for the lock."""
+"""An artist who may write only in one shot shares a file there, and the lead deletes the whole shot, with
+the artist's notes. The lead's `share` keeps the file. In the control the lead deletes only the file."""
+
+import shutil
 
 from harness import CONTROL, Studio, fill, main, why
 
 
 def test(s: Studio) -> tuple[bool, str]:
-    show = fill(s.top / "show", {"a": b"plate a", "b": b"plate b"})
-    line = ("share", show, "--name", "show")
+    show = fill(s.top / "show", {"a": b"plate a", "b": b"plate b", "sh/c": b"c"})
+    line = ("share", show, "--name", "show", "--settle", "0")
     s.ok("peer-1", *line)
     s.ok("peer-1", "owners", "show", "--add", "peer-2")
-    lock = s.top / "nothing" if CONTROL else show / ".countdown/show/draft"
-    lock.mkdir()
-    fill(show, {"wrong": b"wrong"})
-    s.ok("peer-2", *line)
-    lock.rmdir()
-    (show / "wrong").unlink()
+    fill(show, {"sh/wrong": b"wrong"})
+    locked = (show, show / ".countdown", show / ".countdown/show")
+    s.system("chmod", "555", *locked)
+    # Modes then bind root too.
+    s.system("unshare", "-U", *s.line("peer-2", *line))
+    s.system("chmod", "755", *locked)
+    if CONTROL:
+        (show / "sh/wrong").unlink()
+    else:
+        shutil.rmtree(show / "sh")
     done = s.run("peer-1", *line)
-    return "wrong" not in s.ok("agent-1", "ls", s.grant("peer-1")), f"`share`: {why(done)}"
+    return s.newest("sh/wrong") != b"wrong", f"`share`: {why(done)}"
 
 
 main(test, peers=2)
