@@ -25,4 +25,4 @@ The roles are a team's members and managers, a share's owners and mirrors, and a
 
 One more round trip for such a command, if its device has not heard from the group since the removal or the last election.
 
-[Settings and endings got fences later](bugs/late-setting-undoes-a-later-one.md). A late removal can still undo another device's later addition, but only ends access.
+[Settings and endings got fences later](bugs/late-setting-undoes-a-later-one.md). An ending yields to another device's addition [only once](bugs/late-removal-undoes-anothers-addition.md).

@@ -1,6 +1,6 @@
 # A delegation of frames reads inside a folder that is named like a frame
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,9 +18,9 @@ Only `check_grant` calls `without_stray_folders`, whose `has_file` counts no lin
 
 ## Fix
 
-In part. A delegation in passes lists its frames anyway, and leaves the folders out, as `grant` does. A link that leads to a file now counts as a frame, so a sequence of links loses its folders, and one of shots with a linked shot keeps them.
+[A frame is a file](../a-frame-is-a-file.md). The ledger issues a sequence as files unless it ends in a slash, and peers deny a folder that has a frame's name.
 
-`delegate --reads` lists nothing, and stays open. Having it list was built and taken back, as it broke three ordinary delegations of frames:
+Having `delegate --reads` list every sequence was built earlier and taken back, as it broke three ordinary delegations of frames:
 
 | Case | With a listing |
 |---|---|
@@ -28,8 +28,10 @@ In part. A delegation in passes lists its frames anyway, and leaves the folders 
 | Frames that a following parent has yet to get | Exit 3 |
 | No peer is serving | Exit 6 |
 
-Passing over a failed listing would leave the first, and make the leak depend on luck. Peers cannot hold the line either: a holder can delegate the frame to itself as a plain path, and the ledger sees no names.
+## Cost
+
+`delegate --reads` lists a sequence whose name has no extension, so the first and the last case apply to that. Numbered folders with an extension need the slash.
 
 ## Test
 
-`a_delegation_in_passes_leaves_out_a_folder_among_its_frames` and `a_link_to_a_file_counts_as_a_frame_but_a_link_to_a_shot_leaves_the_other_shots_in` in `tests/cli/frames.rs`. `scripts/known-bugs/clients/delegated-frames-read-a-folder.py` uses `--reads`, and is expected to fail.
+`no_delegation_of_frames_reads_inside_a_folder_among_them` and `numbered_folders_are_delegated_with_a_slash_or_with_no_extension` in `tests/cli/frames.rs`.

@@ -1,6 +1,6 @@
 # A following grant of frames covers a folder that later takes a frame's name
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,12 @@ A scope compares names alone. `grant` [cuts out the folders](frame-grant-reads-a
 
 ## Fix
 
-None fits the present format. Peers could refuse folders among files, but a holder can delegate that name to itself as a plain path, and the ledger sees no names. Having `share` refuse such a folder would let any holder's grant stop an owner's work. Neither was built.
+[A frame is a file](../a-frame-is-a-file.md), and peers check that in each version. A frame that is delegated by its name keeps the limit.
+
+## Cost
+
+A capability from before format 9 keeps its meaning, and must be granted again. `show` prints its sequences with a slash.
 
 ## Test
 
-`scripts/known-bugs/clients/following-frames-cover-a-later-folder.py` is expected to fail.
+`no_delegation_of_frames_reads_inside_a_folder_among_them` in `tests/cli/frames.rs`.

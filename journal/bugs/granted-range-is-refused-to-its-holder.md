@@ -1,6 +1,6 @@
 # A holder is refused the very range of frames that it was granted
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ Both work if frame 2 is missing altogether. In release 0.6 too: no. It came with
 
 ## Fix
 
-None fits the present format. The holder sees frames 1 and 3, just as if the owner had withheld a real frame 2. If `get` or `delegate` took the part that is held, a job would get a short range with exit 0. Only a scope that says "files only" would tell the two apart, and the ledger has no such scope. The cut stays, since the leak that it mends is worse. Leave out `--path`, or the frame list.
+The scope now says ["files only"](../a-frame-is-a-file.md), so the range is no longer cut.
 
 ## Test
 
-`scripts/known-bugs/clients/granted-range-is-refused-to-its-holder.py` is expected to fail.
+`a_holder_gets_and_passes_on_the_very_range_that_it_was_granted` in `tests/cli/frames.rs`.

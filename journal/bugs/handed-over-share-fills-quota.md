@@ -28,4 +28,4 @@ The script of the open bug expected three capabilities between the two shares, a
 
 ## Cost
 
-Until another owner grants or publishes the share, its publisher can be [charged for twice its quota](publisher-charged-twice-its-quota.md).
+Until format 9, a publisher could be [charged for twice its quota](publisher-charged-twice-its-quota.md).

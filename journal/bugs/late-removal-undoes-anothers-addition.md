@@ -16,8 +16,16 @@ A command can [arrive after its sender has ended](../commands-that-arrive-late.m
 
 ## Fix
 
-[The fences](late-setting-undoes-a-later-one.md) were the attempt. If an ending yielded to anybody's addition, an owner that added itself in a loop could hold off its own removal. The leader cannot tell a late removal from a slow one without a clock. So the doubt ends access, and the failed command says that it may yet take effect.
+In part. An ending now yields to another device's later addition, but only once. The leader notes the request that it turned away, and lets its next copy pass whatever was added since. So a sender that has ended changes nothing, and an owner that adds itself in a loop costs its remover one round trip.
+
+The leader notes at most 4,096 such requests. Past that, endings yield to no other device, so a flood holds none off.
+
+What is left: that second copy can be late too. It takes one addition before it is sent, another before it arrives, and a sender that ends in between. A bound on yielding always leaves a last copy, and with no bound a removal can be held off for ever. The doubt ends access.
+
+## Cost
+
+One more round trip for an ending, if its device has not heard of another device's addition of that very role.
 
 ## Test
 
-`a_late_removal_undoes_no_later_addition_by_another_device` in `crates/grantor/tests/group/late.rs` is expected to fail.
+`a_late_removal_undoes_no_later_addition_by_another_device` in `crates/grantor/tests/group/late.rs`, and `an_ending_yields_once_to_a_device_that_keeps_adding` in `office/fences.rs`. `nor_does_one_that_has_yielded_before` is expected to fail.

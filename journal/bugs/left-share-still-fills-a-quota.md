@@ -18,10 +18,8 @@ A publisher with a quota of three capabilities leaves a share to another owner. 
 
 The first fix's allowance is back, beside the takeover. Up to one quota of the capabilities of shares that a device has left is not held against those that it owns.
 
+That let a publisher be [charged for twice its quota](publisher-charged-twice-its-quota.md), so format 9 dropped the allowance again. The publisher may revoke its own grants instead.
+
 ## Test
 
-`delegations_under_a_share_that_its_publisher_left_do_not_use_up_its_quota` in `crates/ledger/tests/ledger/quotas.rs`.
-
-## Cost
-
-Until another owner grants or publishes the share, its publisher can be [charged for twice its quota](publisher-charged-twice-its-quota.md), as in release 0.6.
+`a_publisher_that_still_pays_for_a_share_that_it_left_can_make_room` in `crates/ledger/tests/ledger/quotas.rs`.

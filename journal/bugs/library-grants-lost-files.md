@@ -1,6 +1,6 @@
 # `Client::grant` grants files that no peer holds
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,14 @@ The ledger sees no files, so the command [asks the peers first](confirmed-frames
 
 ## Fix
 
-None. Moving the check into `Client::grant` was weighed and not built. It adds a query before every grant, also in the simulation and the timing tests, and there was no time left to rerun those. A program can call `countdown_mirror::require_not_lost` first, as the method's comment now says.
+The check moved into the client, and every grant of reads makes it.
+
+Letting the ledger say when to doubt was weighed, and not built. It takes a new command that is refused in doubt. A share that jobs publish in parts is always in doubt, so there each grant would cost one more commit, where the check costs one query.
+
+## Cost
+
+One query before a grant of the library. The command already made it.
 
 ## Test
 
-`the_library_grants_no_file_that_the_command_refuses_as_lost` in `tests/cli/mirror_upkeep/limits.rs` is expected to fail.
+`the_library_grants_no_file_that_the_command_refuses_as_lost` in `tests/cli/mirror_upkeep/limits.rs`.

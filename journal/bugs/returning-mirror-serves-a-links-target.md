@@ -1,6 +1,6 @@
 # `revoke --path` of a link spares a grant whose version has no mirror for the moment
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -20,7 +20,9 @@ In release 0.6 too: yes, as that follows no link in an earlier version.
 
 ## Fix
 
-None. One was built and taken back.
+The command also revokes, and names, each capability that pins a version which no appointed peer can list. It can read nothing just then, and the doubt ends access.
+
+An earlier attempt failed the command instead, and was taken back.
 
 The ledger remembers what a dismissed mirror held, but `KeptVersion` shows such a version just as one whose only peer is lost for good. The attempt set `is_lost` for it too, and had `add_targets` fail for a lost version. The script then passed 3 of 3, with exit 6.
 
@@ -33,8 +35,10 @@ It broke the retirement of a mirror. A first publisher was removed, its mirror w
 
 A new field on the wire would spare `mirror verify`, but not the revocation: nothing records whether a dismissed mirror will return. Replacing a mirror while the publisher serves was not affected.
 
-Repeat the revocation after `mirror add`.
+## Cost
+
+A bystander among those capabilities must be granted again if the mirror returns.
 
 ## Test
 
-`scripts/known-bugs/grantors/returning-mirror-serves-a-links-target.py`.
+`a_dismissed_mirror_that_returns_serves_no_target_of_a_revoked_link` in `tests/cli/receipts/paths.rs`.

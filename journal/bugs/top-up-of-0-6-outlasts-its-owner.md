@@ -24,7 +24,7 @@ Six delegations were topped up under release 0.6, among them a renewed one and o
 
 If release 0.6 has already removed the owner, repeat `owners --remove` to take the reads back. The upgrade itself only [shuts that device out](former-owner-of-0-6-keeps-team-access.md) of a team's capability that keeps such a top-up, and the other members read on.
 
-The trail keeps two million rows. An older top-up is recorded nowhere, and stays. `revoke --holder` ends it.
+The trail keeps two million rows, so an older top-up is [recorded nowhere](unrecorded-top-up-outlasts-its-owner.md).
 
 ## Test
 
