@@ -23,7 +23,8 @@ def test(s: Studio) -> tuple[bool, str]:
     else:
         shutil.rmtree(show / "sh")
     done = s.run("peer-1", *line)
-    return s.newest("sh/wrong") != b"wrong", f"`share`: {why(done)}"
+    listed = s.run("agent-1", "ls", s.grant("peer-1"), "sh")
+    return b"wrong" not in listed.stdout, f"`share`: {why(done)}"
 
 
 main(test, peers=2)
