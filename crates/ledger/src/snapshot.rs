@@ -82,6 +82,9 @@ impl Ledger {
         if !known(&ledger.rules) {
             return Err(too_new(&format!("the rules of format {}", ledger.rules)));
         }
+        if ledger.rules > format {
+            return Err(damaged("its rules are later than its format"));
+        }
         let is_long = envelope.rest.len() > LONG_PART_BYTES;
         let mut free = move || {
             drop(std::mem::take(&mut envelope.rest));

@@ -1,5 +1,6 @@
 use std::io::ErrorKind;
 
+use countdown_ledger::FORMAT;
 use countdown_ledger::{Admission, Ledger};
 use countdown_model::command::{Command, Receipt};
 use countdown_model::query::{Answer, AuditFilter, Query};
@@ -52,8 +53,7 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
         let mut flipped = good.clone();
         flipped[at] ^= 1;
         let kind = |bad: &[u8]| Ledger::read_from(bad).err().unwrap().kind();
-        // A flip of these bytes names a later format.
-        let is_unknown = (8..12).contains(&at);
+        let is_unknown = u32::from_le_bytes(flipped[8..12].try_into().unwrap()) > FORMAT.into();
         let expected = if is_unknown { ErrorKind::Unsupported } else { ErrorKind::InvalidData };
         assert_eq!((kind(&flipped), kind(&good[..at])), (expected, ErrorKind::InvalidData));
     }
@@ -61,8 +61,9 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
     older[8] = 5;
     assert_eq!(Ledger::read_from(&older[..]).err().unwrap().kind(), ErrorKind::InvalidData);
     let mut newer = good;
-    newer[8] = 9;
-    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("has format 9"));
+    newer[8] = FORMAT + 1;
+    let error = Ledger::read_from(&newer[..]).err().unwrap().to_string();
+    assert!(error.contains(&format!("has format {}", FORMAT + 1)), "{error}");
 }
 
 #[test]
