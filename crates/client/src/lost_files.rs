@@ -96,7 +96,8 @@ async fn all_lack_a_file(
     let publisher = publisher(client, share).await;
     let peers = [&publisher].into_iter().chain(mirrors.iter().map(|it| &it.endpoint));
     let asked = peers.map(|at| client.check_copy(at.as_ref(), &share.name, check.clone()));
-    let mut answers = stream::iter(asked).buffer_unordered(PEERS_AT_ONCE);
+    // An iterator's closures, held across a wait, would keep this future from being `Send`.
+    let mut answers = stream::iter(Vec::from_iter(asked)).buffer_unordered(PEERS_AT_ONCE);
     let mut nowhere: Option<FileMarks> = None;
     while let Some(answer) = answers.next().await {
         match answer {
