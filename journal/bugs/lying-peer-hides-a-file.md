@@ -27,17 +27,21 @@ That costs the mount one more request, and no unit, for each folder that it look
 
 A process that was killed between a listing and its check left the unchecked pages in its disk cache. The last page is now stored only after the check.
 
+Inside a folder that the capability covers whole, ["no such name" is now proven](../proving-absence.md), for no unit. A peer that owes that proof and has none counts as corrupt.
+
 ## Still open
 
-A file can be hidden by the only peer that answers, or by two that lie together. `the_only_peer_that_answers_cannot_hide_a_file` and `two_peers_of_three_cannot_hide_a_file` are expected failures. They have scripted peers, as the real program does not lie. Its records have checksums, so a script cannot make it lie by swapping or damaging them.
+The only peer that answers, or two that lie together, can still deny:
 
-A lone peer's "no such name" is the same whether it is true or not. To refuse it would fail every search for a missing name while a publisher's laptop is off. To check it by listing the folder would break exact counts. What is left is a proof.
+- a granted path itself, such as a frame of a range, or a whole granted folder of which this process has seen nothing yet;
+- a name in a folder that has not changed since release 0.7, whose hash is fixed.
 
-No proof of absence exists for a folder that is partly in scope. It would be the two neighbours in the folder's tree, and a leaf's hash can be checked only with its name, which may be outside the scope. The roots of stored versions fix that tree.
+`the_only_peer_cannot_deny_a_whole_granted_folder` is an expected failure. It has scripted peers, as the real program does not lie. The decision has a design for the first case.
 
 ## Test
 
 `crates/client/tests/client/listings.rs`: `one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope`, `a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit` and `a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer`.
+`the_only_peer_that_answers_cannot_hide_a_file` and `two_peers_of_three_cannot_hide_a_file` were expected failures, and pass.
 Also `one_peer_cannot_call_a_file_a_folder_or_a_link` and `a_listing_that_was_cut_off_before_its_check_is_not_believed_later`.
 
 ## Tried and dropped

@@ -16,6 +16,7 @@ use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::Issue;
+use countdown_model::{Refusal, SharePath};
 use stage::{FILES, Stage, contents, name};
 use tempfile::TempDir;
 
@@ -81,6 +82,10 @@ async fn the_library_serves_every_file(stage: &Stage, folder: &Path, fixture: &P
     for (path, size) in FILES {
         assert!(fs::read(folder.join("all").join(path))? == contents(size), "{path}");
     }
+    // These folders have no index of their names, so a peer's word must do.
+    let absent: SharePath = "absent".parse()?;
+    let read = stage.client("guest")?.capability(cap).read(&absent, 0, 1).await;
+    assert_eq!(read, Err(Refusal::NoSuchPath(absent)));
     // The same root shows that folders hash as they did, for a mirror too.
     let library = Library::open(stage.home("owner").library_dir())?;
     assert_eq!(library.problems()?, []);
@@ -91,13 +96,15 @@ async fn the_library_serves_every_file(stage: &Stage, folder: &Path, fixture: &P
     let again = library.share(&name("reel"), stage::reel()?, drop)?.version;
     assert_eq!((again.files, again.bytes), (share.newest.files, share.newest.bytes));
     assert_eq!(library.manifest(share.id, share.newest.root)?.encoded(), manifest.encoded());
-    // Only a library with the stored key comes to that root, so the key was read.
+    // Only a library with the stored key comes to the same root, so the key was read. The folder is
+    // shared under another name, as folders that did not change keep an earlier release's hashes.
+    let anew = library.share(&name("anew"), stage::reel()?, drop)?.version;
     let root_with = |key: Option<&str>| -> Result<_> {
         let empty = TempDir::new()?;
         key.map(|key| fs::copy(fixture.join(key), empty.path().join("key"))).transpose()?;
-        Ok(Library::open(&empty)?.share(&name("reel"), stage::reel()?, drop)?.version.root)
+        Ok(Library::open(&empty)?.share(&name("anew"), stage::reel()?, drop)?.version.root)
     };
-    assert_eq!(root_with(Some("owner/library/key"))?, again.root);
-    assert_ne!(root_with(None)?, again.root);
+    assert_eq!(root_with(Some("owner/library/key"))?, anew.root);
+    assert_ne!(root_with(None)?, anew.root);
     Ok(())
 }

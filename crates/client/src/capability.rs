@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
-use countdown_content::{FileEntry, Kind, Link};
+use countdown_content::{FileEntry, Kind, Link, granted_folder_above};
 use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{self, Rights};
-use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, ShareId, SharePath};
+use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, Scope, ShareId, SharePath};
 use countdown_scheduler::{Depth, Manner, PeerId, Standing};
 use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
@@ -74,6 +74,8 @@ pub(crate) struct View {
     /// Only a following capability's fixed handles have it.
     pub named: Option<Named>,
     paths: Mutex<Lru<SharePath, Known>>,
+    /// Granted folders in which something was verified.
+    granted_folders: Mutex<Lru<SharePath, ()>>,
     listings: Listings,
 }
 
@@ -93,7 +95,12 @@ pub(crate) struct Known {
 
 impl View {
     fn new(id: CapId, named: Option<Named>, cache_dir: Option<&Path>) -> Arc<Self> {
-        Arc::new(Self { named, paths: Mutex::new(lru()), listings: Listings::new(id, cache_dir) })
+        Arc::new(Self {
+            named,
+            paths: Mutex::new(lru()),
+            granted_folders: Mutex::new(lru()),
+            listings: Listings::new(id, cache_dir),
+        })
     }
 }
 
@@ -282,6 +289,21 @@ impl Capability {
 
     pub(crate) fn remember_entry(&self, path: &SharePath, entry: FileEntry) {
         self.update(path, |known| known.entry = Some(entry));
+    }
+
+    /// `path` was verified, so the granted folder that it lies in exists.
+    pub(crate) fn remember_folder_of(&self, path: &SharePath, scope: &Scope) {
+        if let Some(folder) = granted_folder_above(scope, path).filter(|it| !it.is_root()) {
+            let mut folders = self.view.granted_folders.lock();
+            trim(&mut folders, MAX_PATHS);
+            folders.put(folder, ());
+        }
+    }
+
+    /// Whether what has been verified so far shows that this granted folder exists.
+    pub(crate) fn knows_folder(&self, folder: &SharePath) -> bool {
+        let has_shown_something = self.view.granted_folders.lock().contains(folder);
+        has_shown_something || matches!(self.cached_kind(folder), Some(Ok(Kind::Folder(_))))
     }
 
     pub(crate) fn remember_carried(

@@ -323,6 +323,7 @@ impl Capability {
     ) -> Result<(Proven, Option<Bytes>), Refusal> {
         let verify = |terms: &Terms, body: Bytes| {
             let page = verify_page(self.root(terms), &terms.scope, path, cursor, &body).ok()?;
+            self.remember_folder_of(path, &terms.scope);
             let in_order = match (&page.listing, previous) {
                 (Listing::Page { entries, .. }, Some(previous)) => {
                     entries.first().is_none_or(|first| first.name > previous.name)

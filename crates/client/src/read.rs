@@ -38,7 +38,8 @@ impl Capability {
             self.pool().submit(wanted, self.request(operation(path, offset, length, entry)));
         let body = loop {
             match ticket.next().await {
-                Mail::Answer(_, answer) => break answer?,
+                Mail::Served(_, body) => break body,
+                Mail::Refused(_, refusal, _) => return Err(refusal),
                 Mail::Event(Event::Troubled) => {}
                 Mail::Event(_) => return Err(Refusal::NoPeer),
             }
@@ -122,7 +123,12 @@ impl Capability {
         }
         let entry = known.entry;
         let verify = |terms: &Terms, body| {
-            verify_read(self.root(terms), path, offset, length, entry.as_ref(), body).ok()
+            let verified =
+                verify_read(self.root(terms), path, offset, length, entry.as_ref(), body);
+            if entry.is_none() && verified.is_ok() {
+                self.remember_folder_of(path, &terms.scope);
+            }
+            verified.ok()
         };
         let verified =
             self.fetch(path, known, operation(path, offset, length, entry), &verify).await?;

@@ -33,8 +33,26 @@ pub enum Unserved {
     /// The source lacks it, and can [fetch](crate::Source::fetch) it.
     #[error("the answer must be fetched from another peer")]
     Missing,
+    /// Nothing is at this path. The bytes are for [`verify_absence`](crate::verify_absence).
+    #[error("nothing is at `{0}`")]
+    Absent(SharePath, Vec<u8>),
     #[error(transparent)]
     Refused(#[from] Refusal),
+}
+
+impl Unserved {
+    /// What the holder is told, and the proof that goes with it. Most refusals have none.
+    pub fn into_refusal(self) -> (Refusal, Vec<u8>) {
+        let refusal = match self {
+            Self::Absent(path, proof) => return (Refusal::NoSuchPath(path), proof),
+            Self::Refused(refusal) => refusal,
+            Self::Missing => Refusal::NotHere,
+            Self::WouldBlock | Self::Loading => {
+                Refusal::Unavailable("the peer's disk is busy; try later".into())
+            }
+        };
+        (refusal, Vec::new())
+    }
 }
 
 /// [`Unserved`], or a problem that its source has yet to record.

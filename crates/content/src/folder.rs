@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! folder  = branch(hash(summary, its time), top of the tree over its rows' leaves)
-//! summary = hash(folder key, number of rows)
+//! summary = hash(folder key, number of rows, root of its name index)
 //! salt    = hash(folder key, position)
 //! ```
 //!
 //! Each kind of node is hashed under a key of its own, so none can pose as another. A folder's key
 //! is shown only to a holder who may see the whole folder. It follows from the folder's rows, so
 //! versions share the folders that did not change, and a folder that did has all new salts.
+//!
+//! A folder from before release 0.8 has no [name index](crate::name_index), and keeps its hash.
 
 use std::sync::OnceLock;
 
@@ -16,6 +18,7 @@ use countdown_model::SharePath;
 
 use crate::codec::{Reader, Truncated};
 use crate::folder_ref::{FolderRef, Salt, branch, read_time, write_time};
+use crate::name_index::{NameIndex, Tags};
 use crate::row::{Row, Target};
 use crate::shape::{Span, Value};
 use crate::{BadProof, FileEntry, Modified};
@@ -26,6 +29,12 @@ pub(crate) const NO_ROWS: Value = [0; 32];
 /// The rows below the smallest nodes that are kept in memory. Keeping all would take 64 bytes a
 /// row, where this takes 16 and a proof hashes three rows again.
 const RUN: u64 = 4;
+/// An index of so few rows takes microseconds to make.
+const QUICKLY_INDEXED: usize = 64;
+/// Starts the root of a name index, in a stored folder. No time starts so.
+const INDEXED: u8 = 0x80;
+/// Set in a proof's count of rows if such a root follows.
+const INDEXED_COUNT: u32 = 1 << 31;
 
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -34,11 +43,16 @@ pub(crate) struct Folder {
     pub rows: Vec<Row>,
     /// The tree over runs of [`RUN`] rows, in order. It is never stored.
     places: OnceLock<Box<[Value]>>,
+    index: OnceLock<Box<NameIndex>>,
 }
 
-/// The secret of one state of one folder.
+/// What opens the summary of one state of one folder.
 #[derive(Clone, Copy)]
-pub(crate) struct FolderKey(pub [u8; 32]);
+pub(crate) struct FolderKey {
+    pub secret: [u8; 32],
+    /// The root of its name index.
+    pub names: Option<Value>,
+}
 
 /// The size of a folder with all that lies below it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,7 +67,7 @@ pub(crate) struct Totals {
 
 impl Folder {
     pub fn new(key: FolderKey, modified: Option<Modified>, rows: Vec<Row>) -> Self {
-        Self { key, modified, rows, places: OnceLock::new() }
+        Self { key, modified, rows, places: OnceLock::new(), index: OnceLock::new() }
     }
 
     /// The folder at `path` in a share whose owner has `secret`.
@@ -63,11 +77,23 @@ impl Folder {
         modified: Option<Modified>,
         rows: Vec<Row>,
     ) -> Self {
-        let unkeyed = Self::new(FolderKey([0; 32]), modified, rows);
+        let unkeyed = Self::new(FolderKey::unindexed([0; 32]), modified, rows);
         let mut bytes = Vec::new();
         unkeyed.write(&mut bytes);
         bytes.extend(path.as_str().as_bytes());
-        Self { key: FolderKey(blake3::keyed_hash(secret, &bytes).into()), ..unkeyed }
+        let secret = blake3::keyed_hash(secret, &bytes).into();
+        let index = NameIndex::new(Tags::new(&secret, unkeyed.rows.len() as u32), &unkeyed.rows);
+        Self { key: FolderKey { secret, names: Some(index.root()) }, ..unkeyed }
+    }
+
+    /// Drops its name index if an earlier release made this very folder, so that its hash stays.
+    pub fn as_it_was(self, was_made: impl Fn(&FolderRef) -> bool) -> Self {
+        let key = FolderKey::unindexed(self.key.secret);
+        let summary = key.summary(self.rows.len() as u32);
+        match was_made(&FolderRef::new(summary, self.top_value(), self.modified)) {
+            true => Self { key, ..self },
+            false => self,
+        }
     }
 
     /// The position of the row whose canonical name is `name`.
@@ -85,8 +111,24 @@ impl Folder {
     }
 
     pub fn reference(&self) -> FolderRef {
-        let top = self.top().map_or(NO_ROWS, |top| self.value(top));
-        FolderRef::new(self.summary(), top, self.modified)
+        FolderRef::new(self.summary(), self.top_value(), self.modified)
+    }
+
+    pub fn top_value(&self) -> Value {
+        self.top().map_or(NO_ROWS, |top| self.value(top))
+    }
+
+    /// Appends the bucket of `name`, if it has a name index. The first call hashes every name.
+    pub fn write_bucket(&self, name: &str, out: &mut Vec<u8>) {
+        if self.key.names.is_some() {
+            let tags = self.key.tags(self.rows.len() as u32);
+            let index = self.index.get_or_init(|| NameIndex::new(tags, &self.rows).into());
+            index.write_bucket(tags, &self.rows, name, out);
+        }
+    }
+
+    pub fn is_indexed(&self) -> bool {
+        self.key.names.is_none() || self.rows.len() <= QUICKLY_INDEXED || self.index.get().is_some()
     }
 
     /// The value of a node in the tree over its rows. The first call hashes them all.
@@ -115,13 +157,14 @@ impl Folder {
         }
     }
 
-    /// About what it takes in memory, with its tree.
+    /// About what it takes in memory, with its tree and its index.
     pub fn memory(&self) -> usize {
-        let each = size_of::<Row>() + 2 * size_of::<Value>() / RUN as usize;
+        let index = self.key.names.map_or(0, |_| NameIndex::BYTES_A_ROW);
+        let each = size_of::<Row>() + 2 * size_of::<Value>() / RUN as usize + index;
         self.rows.iter().map(|row| each + row.boxed_bytes()).sum()
     }
 
-    /// Frees its tree, which is made again if it is needed.
+    /// Frees its tree and its index, which are made again if they are needed.
     pub fn unhashed(self) -> Self {
         Self::new(self.key, self.modified, self.rows)
     }
@@ -147,15 +190,14 @@ impl Folder {
     pub fn write(&self, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend([0; 8]);
-        out.extend(self.key.0);
-        write_time(self.modified, out);
+        self.key.write_with_time(self.modified, out);
         self.rows.iter().for_each(|row| row.write(out));
         let length = (out.len() - start - 8) as u64;
         out[start..start + 8].copy_from_slice(&length.to_le_bytes());
     }
 
     pub fn read(path: &SharePath, mut body: Reader) -> Result<Self, BadProof> {
-        let (key, modified) = (FolderKey(body.array()?), read_time(&mut body)?);
+        let (key, modified) = FolderKey::read_with_time(&mut body)?;
         let mut rows = Vec::<Row>::new();
         while !body.0.is_empty() {
             let (row, _) = Row::read(path, &mut body)?;
@@ -169,14 +211,52 @@ impl Folder {
 }
 
 impl FolderKey {
+    pub fn unindexed(secret: [u8; 32]) -> Self {
+        Self { secret, names: None }
+    }
+
+    pub fn tags(&self, rows: u32) -> Tags {
+        Tags::new(&self.secret, rows)
+    }
+
     pub fn salt(&self, position: u64) -> Salt {
-        let hash = blake3::keyed_hash(&self.0, &position.to_le_bytes());
+        let hash = blake3::keyed_hash(&self.secret, &position.to_le_bytes());
         std::array::from_fn(|byte| hash.as_bytes()[byte])
     }
 
     pub fn summary(&self, rows: u32) -> Value {
         let mut hasher = blake3::Hasher::new_keyed(b"countdown 1 folder tree: summary");
-        hasher.update(&self.0).update(&rows.to_le_bytes()).finalize().into()
+        hasher.update(&self.secret).update(&rows.to_le_bytes());
+        hasher.update(self.names.as_slice().as_flattened()).finalize().into()
+    }
+
+    /// As a stored folder starts.
+    pub fn write_with_time(&self, modified: Option<Modified>, out: &mut Vec<u8>) {
+        out.extend(self.secret);
+        out.extend(self.names.iter().flat_map(|names| [INDEXED].iter().chain(names)));
+        write_time(modified, out);
+    }
+
+    pub fn read_with_time(reader: &mut Reader) -> Result<(Self, Option<Modified>), BadProof> {
+        let mut key = Self::unindexed(reader.array()?);
+        if let Some(rest) = reader.0.strip_prefix(&[INDEXED]) {
+            reader.0 = rest;
+            key.names = Some(reader.array()?);
+        }
+        Ok((key, read_time(reader)?))
+    }
+
+    /// As a proof opens a summary.
+    pub fn write_with_count(&self, rows: u32, out: &mut Vec<u8>) {
+        out.extend(self.secret);
+        out.extend((rows | self.names.map_or(0, |_| INDEXED_COUNT)).to_le_bytes());
+        out.extend(self.names.iter().flatten());
+    }
+
+    pub fn read_with_count(reader: &mut Reader) -> Result<(Self, u32), Truncated> {
+        let (secret, count) = (reader.array()?, reader.u32()?);
+        let names = if count & INDEXED_COUNT == 0 { None } else { Some(reader.array()?) };
+        Ok((Self { secret, names }, count & !INDEXED_COUNT))
     }
 }
 

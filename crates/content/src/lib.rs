@@ -22,6 +22,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod absence;
 mod base;
 mod block_mac;
 mod cache;
@@ -40,6 +41,7 @@ mod manifest;
 mod manifest_copy;
 #[cfg(feature = "test-doubles")]
 mod memory;
+mod name_index;
 mod old_page;
 mod path_proof;
 mod pieces;
@@ -53,6 +55,7 @@ mod tree;
 mod verified_tree;
 mod verify;
 
+pub use absence::{Absence, granted_folder_above, verify_absence};
 pub use base::{
     Allowed, Change, Deletions, LastRecord, LastShared, LaterWork, Merge, RECORD_FOLDER, Record,
     RecordDir, take_folders_turn,

@@ -28,7 +28,7 @@ const HIDDEN_BYTES: usize = 2 + 32;
 /// No folder's tree is deeper.
 const DEPTH: usize = 32;
 /// Room for a page's head, and for the hidden subtrees after its last entry.
-const FRAME_BYTES: usize = 64 + DEPTH * HIDDEN_BYTES;
+const FRAME_BYTES: usize = 96 + DEPTH * HIDDEN_BYTES;
 
 /// Appends the reply to a `List` of `found`, and returns the cursor of the next page.
 pub(crate) fn write<'a, N: Node<'a>>(
@@ -166,8 +166,7 @@ impl Page<'_> {
         out.push(FOLDER);
         write_time(self.folder.modified, out);
         if self.whole {
-            out.extend(self.folder.key.0);
-            out.extend((self.folder.rows.len() as u32).to_le_bytes());
+            self.folder.key.write_with_count(self.folder.rows.len() as u32, out);
         } else {
             out.extend(self.folder.summary());
             out.extend(next.unwrap_or(0).to_le_bytes());
@@ -212,7 +211,7 @@ struct Checker<'a, 'b> {
 
 impl Checker<'_, '_> {
     fn whole(mut self) -> Result<(Target, Listing), BadProof> {
-        let (key, count) = (FolderKey(self.body.array()?), self.body.u32()?);
+        let (key, count) = FolderKey::read_with_count(self.body)?;
         self.key = Some(key);
         let top = self.subtree((count > 0).then(|| Span::top(count.into())), 0)?;
         if self.entries.is_empty() && count > 0 {

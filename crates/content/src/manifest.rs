@@ -162,7 +162,7 @@ impl Subtree {
     }
 
     pub fn left_out(totals: Totals) -> Arc<Self> {
-        let folder = Folder::new(FolderKey([0; 32]), None, Vec::new());
+        let folder = Folder::new(FolderKey::unindexed([0; 32]), None, Vec::new());
         Arc::new(Self { folder, below: BTreeMap::new(), totals, is_left_out: true })
     }
 }

@@ -12,7 +12,7 @@ use crate::fingerprint::require_same;
 use crate::range::Blocks;
 use crate::row::Target;
 use crate::tree::{At, Found, Node};
-use crate::{FileEntry, listing, manifest_copy, path_proof};
+use crate::{FileEntry, absence, listing, manifest_copy, path_proof};
 
 /// Content that can be served.
 pub trait Source: Send + Sync {
@@ -172,7 +172,14 @@ pub(crate) fn answer<'a>(
     read: impl FnOnce(&Wanted, &mut Vec<u8>) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
     let start = out.len();
-    append(top, admitted, out, read).inspect_err(|_| out.truncate(start))
+    let Err(fault) = append(top, admitted, out, read) else { return Ok(()) };
+    out.truncate(start);
+    if let Fault::Unserved(Unserved::Refused(Refusal::NoSuchPath(path))) = &fault
+        && let Some(proof) = absence::prove(top, &admitted.terms.scope, path)?
+    {
+        return Err(Unserved::Absent(path.clone(), proof).into());
+    }
+    Err(fault)
 }
 
 fn append<'a>(

@@ -15,6 +15,11 @@ pub(crate) trait Node<'a>: Copy {
         Ok(self.folder())
     }
 
+    /// The folder, for a caller that needs its name index too.
+    fn indexed(self) -> Result<&'a Folder, Fault> {
+        self.hashed()
+    }
+
     /// The folder that the row at `position` stands for.
     fn below(self, position: usize) -> Result<Self, Fault>;
 

@@ -98,14 +98,9 @@ pub struct Units {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromPeer {
     /// The rest of the frame is the proof and the bytes, as the content crate lays them out.
-    Served {
-        id: u64,
-        units: Units,
-    },
-    Refused {
-        id: u64,
-        refusal: Refusal,
-    },
+    Served { id: u64, units: Units },
+    /// The rest of the frame may prove that a path is absent.
+    Refused { id: u64, refusal: Refusal },
     /// A peer that is `cut_off` has asked the grantors for units, and has waited too long to hear.
     /// It does not say so while it can still serve the connection's leaves.
     Pong {
@@ -117,8 +112,5 @@ pub enum FromPeer {
     /// The peer is about to close this connection.
     Closing(Refusal),
     /// Like `Served`, from a mirror that first had to fetch something.
-    Fetched {
-        id: u64,
-        units: Units,
-    },
+    Fetched { id: u64, units: Units },
 }

@@ -8,6 +8,10 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
+use countdown_client::Client;
+use countdown_content::Library;
+use countdown_model::excludes::{Basis, ShareExcludes};
+
 use crate::common::{BINARY, Cluster, Process, Ran, eventually};
 use crate::folder_in_use::names;
 use crate::reverts::newest;
@@ -31,17 +35,15 @@ struct Upgraded {
 }
 
 impl Upgraded {
-    /// Plays the story for the group's sake, and then puts the release's own library in place.
+    /// Makes the story's folders, puts the release's own library in place, and publishes its versions.
     fn after(story: &str, release: Release) -> Self {
         let (cluster, stored) = (Cluster::with(1, 1), format!("{HERE}/release-0.5/{story}"));
         cluster.stop("admin");
-        shell(&cluster, &format!("cp {stored}/key {LIBRARY}"));
         let played =
-            Ran::of(&mut at_mnt(&cluster, &format!("sh {HERE}/story.sh {BINARY} {story}")), "");
+            Ran::of(&mut at_mnt(&cluster, &format!("sh {HERE}/story.sh true {story}")), "");
         assert_eq!(played.code, 0, "{played:?}");
-        let same_version = format!("cmp {stored}/bound/0-newest {LIBRARY}/bound/0-newest");
-        shell(&cluster, &format!("{same_version}; rm -r {LIBRARY}; cp -r {stored} {LIBRARY}"));
-        shell(&cluster, "rm -r */.countdown");
+        shell(&cluster, &format!("rm -r {LIBRARY}; cp -r {stored} {LIBRARY}"));
+        publish_stored_versions(&cluster);
         let bases = cluster.path(LIBRARY).join("shares/reel/bases");
         match release {
             Release::V0_4 => fs::remove_file(bases).unwrap(),
@@ -67,6 +69,24 @@ impl Upgraded {
     fn read<const N: usize>(&self, paths: [&str; N]) -> [String; N] {
         paths.map(|path| newest(&self.cluster, path))
     }
+}
+
+/// In each story, a version that is not the newest has more files than the one before it.
+fn publish_stored_versions(cluster: &Cluster) {
+    let library = Library::open(cluster.path(LIBRARY)).unwrap();
+    let version = |root| library.manifest(0, root).unwrap().version();
+    let mut versions = Vec::from_iter(library.versions(0).unwrap().into_iter().map(version));
+    let newest = library.newest(0).unwrap();
+    versions.sort_by_key(|it| (Some(*it) == newest, it.files));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let owner = Client::open(cluster.admin().home).unwrap();
+        let mut basis = Basis::default();
+        for version in versions {
+            let (reel, excludes) = ("reel".parse().unwrap(), ShareExcludes::default());
+            owner.publish_on(reel, basis, version, excludes.clone()).await.unwrap();
+            basis = Basis { newest: Some(version.root), excludes: Some(excludes) };
+        }
+    });
 }
 
 fn at_mnt(cluster: &Cluster, line: &str) -> Command {

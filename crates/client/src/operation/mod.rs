@@ -115,15 +115,18 @@ impl<'a> Errand<'a> {
             let mail = self.ticket.next().await;
             let is_reminder = matches!(mail, Mail::Event(Event::Troubled));
             match mail {
-                Mail::Answer(peer, Ok(body)) => match verify(self.route.table.terms(), body) {
+                Mail::Served(peer, body) => match verify(self.route.table.terms(), body) {
                     Some(verified) => {
                         self.on_served();
                         return Ok((verified, peer));
                     }
                     None => self.on_bad_proof(peer),
                 },
-                Mail::Answer(peer, Err(Refusal::Fetching)) => self.on_fetching(peer)?,
-                Mail::Answer(peer, Err(refusal)) => self.on_refusal(peer, refusal)?,
+                Mail::Refused(peer, Refusal::Fetching, _) => self.on_fetching(peer)?,
+                Mail::Refused(peer, Refusal::NoSuchPath(_), proof) => {
+                    self.on_absent(peer, &proof)?
+                }
+                Mail::Refused(peer, refusal, _) => self.on_refusal(peer, refusal)?,
                 Mail::Event(Event::Exhausted(peer)) => self.on_refusal(peer, Refusal::Exhausted)?,
                 Mail::Event(Event::Lost(peer)) => self.on_lost(peer),
                 Mail::Event(Event::Troubled) if self.route.table.is_replaced() => {}

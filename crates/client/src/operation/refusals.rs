@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use countdown_content::{Absence, granted_folder_above, verify_absence};
 use countdown_model::query::Role;
 use countdown_model::{Refusal, RoundTrip};
 use countdown_scheduler::{Fault, Manner, Outlook, PeerId, Standing, is_passing, is_unable};
@@ -23,6 +24,31 @@ impl Errand<'_> {
         tracing::warn!(peer = %endpoint, path = %self.path, "a reply did not verify");
         self.schedule(|scheduler, _, now| scheduler.avoid(peer, Fault::Broken, now));
         self.rule_out(peer, Refusal::Corrupt(self.path.clone()));
+    }
+
+    /// Fails at once if `proof` shows the path to be absent. A peer that owes a proof and has none is
+    /// lying. Where none can be had, its word is weighed.
+    pub(super) fn on_absent(&mut self, peer: PeerId, proof: &[u8]) -> Result<(), Refusal> {
+        let (capability, terms) = (self.capability, self.route.table.terms());
+        let word = Refusal::NoSuchPath(self.path.clone());
+        // A mirror's fetch and a file that was carried over are asked for in other versions.
+        if matches!(capability.manner, Manner::Fetch(_))
+            || capability.confirms(&word, self.path, terms).is_some()
+        {
+            return self.on_refusal(peer, word);
+        }
+        let is_owed = || {
+            let granted = granted_folder_above(&terms.scope, self.path);
+            granted.is_some_and(|it| capability.knows_folder(&it)) && !self.route.is_on_demand(peer)
+        };
+        match verify_absence(capability.root(terms), self.path, proof) {
+            Ok(Absence::Proven) => Err(word),
+            Err(_) if !proof.is_empty() || is_owed() => {
+                self.on_bad_proof(peer);
+                Ok(())
+            }
+            Ok(Absence::Unprovable) | Err(_) => self.on_refusal(peer, word),
+        }
     }
 
     /// Fails if no other peer could answer differently.
@@ -77,7 +103,7 @@ impl Errand<'_> {
         Ok(())
     }
 
-    /// No proof comes with a peer's `word` that there is no file here. It is the verdict once it is
+    /// No proof has come with a peer's `word` that there is no file here. It is the verdict once it is
     /// confirmed or seconded. Otherwise gives what to record.
     fn weigh(&mut self, word: Refusal, now: Instant) -> Result<Refusal, Refusal> {
         let is_true = self.capability.confirms(&word, self.path, self.route.table.terms());

@@ -32,7 +32,7 @@ struct Task {
 }
 
 /// A reply, and whether its peer first had to fetch.
-type Answer = (Settled<Arc<Call>>, Result<Bytes, Refusal>, bool);
+type Answer = (Settled<Arc<Call>>, Result<Bytes, (Refusal, Bytes)>, bool);
 
 pub fn spawn(runtime: &Handle, driver: Arc<Driver>, id: ConnectionId, signal: Arc<Notify>) {
     let task = Task { peer: driver.endpoint(id.peer), driver, id, is_error: true };
@@ -209,7 +209,7 @@ impl Task {
             FromPeer::Refused { id, refusal } => {
                 let refusal = escaped(refusal);
                 let settled = scheduler.on_reply(self.id, id, Reply::Refused(&refusal), now);
-                answers.extend(settled.map(|it| (it, Err(refusal), false)));
+                answers.extend(settled.map(|it| (it, Err((refusal, body)), false)));
             }
             FromPeer::Pong { cut_off, is_fetching, .. } => {
                 scheduler.on_pong(self.id, cut_off, is_fetching, now);
@@ -238,13 +238,16 @@ impl Task {
                 tag: *tag,
                 sent_at: Instant::from_std(settled.sent_at),
                 answered_at: Instant::now(),
-                result: result.as_ref().map(Bytes::len),
+                result: result.as_ref().map(Bytes::len).map_err(|(refusal, _)| refusal),
                 fetched,
                 abandoned: settled.is_abandoned,
             });
         }
         if settled.is_wanted {
-            settled.payload.deliver(Mail::Answer(self.id.peer, result));
+            settled.payload.deliver(match result {
+                Ok(body) => Mail::Served(self.id.peer, body),
+                Err((refusal, proof)) => Mail::Refused(self.id.peer, refusal, proof),
+            });
         }
     }
 }

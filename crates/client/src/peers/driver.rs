@@ -64,7 +64,9 @@ pub struct Call {
 }
 
 pub enum Mail {
-    Answer(PeerId, Result<Bytes, Refusal>),
+    Served(PeerId, Bytes),
+    /// With what the peer has sent as proof.
+    Refused(PeerId, Refusal, Bytes),
     Event(Event),
 }
 

@@ -493,11 +493,13 @@ async fn a_read_is_corrupt_only_when_every_copy_was_tried() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn absence_takes_two_peers_and_never_overrides_a_proof() {
-    let (world, capability, first, second) = warm().await;
+async fn absence_with_no_proof_takes_two_peers_and_never_overrides_a_proof() {
+    let world = World::scoped(2, &[("f", 10)], countdown_model::Scope::parse(["f", "g"]).unwrap());
+    let capability = world.capability();
     assert_eq!(capability.read(&path("g"), 0, 1).await, Err(Refusal::NoSuchPath(path("g"))));
-    assert_eq!(world.state().peers[second].requests.len(), 1);
-    for peer in [first, second] {
+    assert!(world.state().peers.iter().all(|peer| peer.requests.len() == 1));
+    read(&capability).await.unwrap();
+    for peer in 0..2 {
         world.set(peer, Mood::Refusing(Refusal::NoSuchPath(path("f"))));
     }
     assert_eq!(read(&capability).await.unwrap_err().outcome(), Outcome::Unavailable);

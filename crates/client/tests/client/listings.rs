@@ -2,7 +2,7 @@ use std::fs;
 use std::time::Duration;
 
 use countdown_client::{Kind, Listed, Options};
-use countdown_model::{Refusal, Scope};
+use countdown_model::{Outcome, Refusal, Scope};
 
 use crate::world::{CAP, Mood, World, contents, path};
 
@@ -50,11 +50,12 @@ async fn a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit() {
 
 #[tokio::test(start_paused = true)]
 async fn a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer() {
-    let world = World::new(2, &[("f", 1)]);
-    let ranking = world.ranking().await;
-    world.set(ranking[0], Mood::Refusing(Refusal::NoSuchPath(path("f"))));
-    world.set(ranking[1], Mood::Slow(Duration::from_secs(2)));
-    world.capability().read(&path("f"), 0, 1).await.unwrap();
+    for liar in 0..2 {
+        let world = World::scoped(2, &[("f", 1)], Scope::parse(["f"]).unwrap());
+        world.set(liar, Mood::Refusing(Refusal::NoSuchPath(path("f"))));
+        world.set(1 - liar, Mood::Slow(Duration::from_secs(2)));
+        world.capability().read(&path("f"), 0, 1).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,27 +159,56 @@ fn a_listing_that_was_cut_off_before_its_check_is_not_believed_later() {
     });
 }
 
-/// Expected to fail: see `journal/bugs/lying-peer-hides-a-file.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a file was hidden")]
 async fn the_only_peer_that_answers_cannot_hide_a_file() {
     let world = World::new(2, &[("f", 1)]);
     world.set(0, Mood::Dead);
     world.set(1, Mood::Refusing(Refusal::NoSuchPath(path("f"))));
     let read = world.capability().read(&path("f"), 0, 1).await;
-    assert_ne!(read, Err(Refusal::NoSuchPath(path("f"))), "a file was hidden");
+    assert_eq!(read.unwrap_err().outcome(), Outcome::Unavailable);
 }
 
-/// Likewise.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a file was hidden")]
 async fn two_peers_of_three_cannot_hide_a_file() {
     for honest in 0..3 {
         let world = World::new(3, &[("f", 1)]);
         for liar in (0..3).filter(|it| *it != honest) {
             world.set(liar, Mood::Refusing(Refusal::NoSuchPath(path("f"))));
         }
-        let read = world.capability().read(&path("f"), 0, 1).await;
-        assert_ne!(read, Err(Refusal::NoSuchPath(path("f"))), "a file was hidden");
+        world.capability().read(&path("f"), 0, 1).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_proven_absent_takes_one_request_and_no_unit() {
+    for (scope, absent) in [("", "x"), ("shot", "shot/x"), ("shot", "shot/a/b")] {
+        let world = World::scoped(3, &[("shot/a", 1)], Scope::parse([scope]).unwrap());
+        let read = world.capability().read(&path(absent), 0, 1).await;
+        assert_eq!(read, Err(Refusal::NoSuchPath(path(absent))));
+        let requests: usize = world.state().peers.iter().map(|it| it.requests.len()).sum();
+        assert_eq!((requests, world.spent()), (1, 0));
+    }
+}
+
+/// The only peer says that the second frame of a granted shot does not exist.
+async fn hidden_frame(has_read_the_first: bool) -> Refusal {
+    let world = World::scoped(1, &[("shot/1", 1), ("shot/2", 1)], Scope::parse(["shot"]).unwrap());
+    let capability = world.capability();
+    if has_read_the_first {
+        capability.read(&path("shot/1"), 0, 1).await.unwrap();
+    }
+    world.set(0, Mood::Refusing(Refusal::NoSuchPath(path("shot/2"))));
+    capability.read(&path("shot/2"), 0, 1).await.unwrap_err()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_cannot_hide_a_file_of_a_granted_folder_that_the_reader_has_seen() {
+    assert_eq!(hidden_frame(true).await, Refusal::Corrupt(path("shot/2")));
+}
+
+/// Expected to fail: see `journal/bugs/lying-peer-hides-a-file.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a file was hidden")]
+async fn the_only_peer_cannot_deny_a_whole_granted_folder() {
+    assert_ne!(hidden_frame(false).await, Refusal::NoSuchPath(path("shot/2")), "a file was hidden");
 }

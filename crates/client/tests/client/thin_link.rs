@@ -106,7 +106,10 @@ async fn a_publisher_with_no_room_leaves_a_long_read_to_the_mirrors_that_have_a_
 async fn mirrors_with_no_source_are_not_asked_in_circles_once_the_publisher_has_refused() {
     for word in [Refusal::Replaced, Refusal::Unreadable, Refusal::NoSuchPath] {
         let (world, began) = (behind_cut_off_mirrors(6, 10), Instant::now());
-        world.set(6, Mood::Refusing(word(path("g"))));
+        // A true publisher proves that the file is absent.
+        if !matches!(word(path("g")), Refusal::NoSuchPath(_)) {
+            world.set(6, Mood::Refusing(word(path("g"))));
+        }
         assert_eq!(world.capability().read(&path("g"), 0, 9).await, Err(word(path("g"))));
         assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
     }

@@ -380,10 +380,9 @@ impl World {
                 }
             },
         )?;
-        match served {
-            Err(Unserved::Refused(refusal)) => out.push(&FromPeer::Refused { id, refusal }),
-            _ => Ok(()),
-        }
+        let Err(unserved) = served else { return Ok(()) };
+        let (refusal, proof) = Unserved::into_refusal(unserved);
+        out.push_bytes(&FromPeer::Refused { id, refusal }, &proof)
     }
 
     async fn travel(&self, peer: usize) {

@@ -35,7 +35,6 @@ use super::small_files::{self, Checksum, checksum};
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::fault::Fault;
 use crate::folder::{Folder, FolderKey, Totals};
-use crate::folder_ref::{read_time, write_time};
 use crate::row::{Row, Target};
 
 // What follows a file's row.
@@ -153,7 +152,7 @@ impl StoredFolder {
         let (mut packs, mut sites) = (HashMap::new(), Sites::new(share_dir));
         let bytes = head.fetch(share_dir, &mut packs)?;
         let mut body = Reader(&bytes);
-        let (key, modified) = (FolderKey(body.array()?), read_time(&mut body)?);
+        let (key, modified) = FolderKey::read_with_time(&mut body)?;
         let count = body.u32()? as usize;
         let (mut rows, mut held) = (Vec::with_capacity(count), Vec::with_capacity(count));
         let (mut places, mut site) = (vec![head], None);
@@ -358,8 +357,8 @@ impl FolderWriter {
     ) -> Result<Address, LibraryError> {
         let known = earlier.iter().flat_map(|earlier| &earlier.places);
         let known: HashMap<_, _> = known.map(|place| (place.checksum, *place)).collect();
-        let (mut head, mut totals) = (folder.key.0.to_vec(), folder.own_totals());
-        write_time(folder.modified, &mut head);
+        let (mut head, mut totals) = (Vec::new(), folder.own_totals());
+        folder.key.write_with_time(folder.modified, &mut head);
         head.extend((folder.rows.len() as u32).to_le_bytes());
         // A change costs a chunk and the head, so the two are kept to about one size.
         let least = (folder.rows.len().isqrt() / 4).next_power_of_two().max(16);
@@ -448,7 +447,7 @@ mod tests {
     fn what_rows_keep_apart_from_the_folder_counts_as_its_memory() {
         let memory = |target: Target, held: Held| {
             let rows = vec![Row::new("a", "a", target); 1_000];
-            let folder = Folder::new(FolderKey([0; 32]), None, rows);
+            let folder = Folder::new(FolderKey::unindexed([0; 32]), None, rows);
             StoredFolder::new(SharePath::root(), folder, vec![held; 1_000], vec![]).memory() / 1_000
         };
         let row = size_of::<Row>() + size_of::<Held>();

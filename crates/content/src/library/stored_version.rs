@@ -190,6 +190,14 @@ impl StoredVersion {
         self.subfolder(path).filter(|(found, _)| *found == wanted).map(|(_, address)| address)
     }
 
+    /// Whether `folder` stands for its folder at `path`, even if that one's record is damaged.
+    pub fn has_folder(&self, path: &SharePath, folder: &FolderRef) -> bool {
+        match path.is_root() {
+            true => self.root == Hash(folder.value()),
+            false => self.address_if(path, folder).is_some(),
+        }
+    }
+
     /// Whether its folder at `path` is stored at `address`, and so has the same rows and copies.
     pub fn has_at(&self, path: &SharePath, address: Address) -> bool {
         matches!((self.subfolder(path), address),
@@ -398,6 +406,13 @@ impl<'a> Node<'a> for Handle<'a> {
             return Err(Unserved::WouldBlock.into());
         }
         Ok(self.folder())
+    }
+
+    fn indexed(self) -> Result<&'a Folder, Fault> {
+        if self.wait == Wait::No && !self.folder().is_indexed() {
+            return Err(Unserved::WouldBlock.into());
+        }
+        self.hashed()
     }
 
     fn below(self, position: usize) -> Result<Self, Fault> {

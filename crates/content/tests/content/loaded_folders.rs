@@ -1,7 +1,6 @@
 //! What a peer keeps in memory of the folders that it serves.
 
 use countdown_content::{Unserved, Wait};
-use countdown_model::Refusal;
 
 use crate::support::*;
 
@@ -9,7 +8,7 @@ use crate::support::*;
 fn is_loaded(holder: &Holder, folder: &str) -> bool {
     let operation = read(&format!("{folder}/absent"), 0, 1);
     match holder.source.answer(&holder.terms, &operation, Wait::No, &mut Vec::new()) {
-        Err(Unserved::Refused(Refusal::NoSuchPath(_))) => true,
+        Err(Unserved::Absent(..)) => true,
         Err(Unserved::WouldBlock) => false,
         other => panic!("{other:?}"),
     }

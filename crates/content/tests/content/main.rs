@@ -1,5 +1,6 @@
 //! The crate as its callers use it.
 
+mod absence;
 mod adopting;
 mod cache;
 mod damage;

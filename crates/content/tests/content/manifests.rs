@@ -34,8 +34,8 @@ fn unsafe_names_are_refused_when_parsed_whatever_the_root() {
         let good = "z".repeat(bad.len());
         let manifest = build(1, &[&good], &[]).unwrap();
         let mut encoded = manifest.encoded();
-        // After the folder's length, key and time, and the name's length.
-        encoded[8 + 32 + 1 + 2..][..bad.len()].copy_from_slice(bad.as_bytes());
+        // After the folder's length, key, index and time, and the name's length.
+        encoded[8 + 32 + 33 + 1 + 2..][..bad.len()].copy_from_slice(bad.as_bytes());
         let refusal = Manifest::decode(manifest.root(), &encoded).unwrap_err();
         assert!(refusal.to_string().contains("is not a name"), "{bad:?}: {refusal}");
     }

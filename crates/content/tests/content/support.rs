@@ -111,8 +111,8 @@ impl Holder {
                 return Ok(Bytes::from(out).slice(EARLIER.len()..));
             };
             assert_eq!(out, EARLIER);
-            if let Unserved::Refused(refusal) = unserved {
-                return Err(refusal);
+            if matches!(unserved, Unserved::Refused(_) | Unserved::Absent(..)) {
+                return Err(unserved.into_refusal().0);
             }
         }
         panic!("the source would not wait");

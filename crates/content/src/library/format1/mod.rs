@@ -160,7 +160,7 @@ impl Image {
     }
 
     fn key(&self, number: u32) -> FolderKey {
-        FolderKey(blake3::keyed_hash(&self.secret, &number.to_le_bytes()).into())
+        FolderKey::unindexed(blake3::keyed_hash(&self.secret, &number.to_le_bytes()).into())
     }
 
     fn names_at(&self) -> u64 {
