@@ -22,6 +22,8 @@ Only the lost grantors and the absent device ever knew of the change.
 
 None was built, as no running device can tell these histories from ones in which the owner changed nothing. The only safe answer is to refuse every new name until that owner returns. For a former owner that is never, and refusing so was itself a bug in deliveries. A share that the backup lacks has no list of owners to wait for.
 
+The first `share` now [waits for every owner that the backup knows](../taking-up-later-versions.md), so the first case needs `--without`, which says what it gives up. The script keeps the other two: a later share has no owners to wait for, and a removed owner is waited for only if there is a later version to take up.
+
 A backup after the change closes all three, as the script's control shows.
 
 ## Test

@@ -1,6 +1,6 @@
 # After a restore by release 0.6 and an upgrade, the only owner's later folder is refused
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/publishing.md says that such a folder goes on "as if there had been no rest
 
 ## Fix
 
-None was built. The home's library has the backup's root among the versions that this folder published. That could stand in for the group. The fix stays, since the bug that it ended undid confirmed work with exit 0. The manual now has the step.
+At first none was built. The home's library has the backup's root among the versions that this folder published. That could stand in for the group. The fix stays, since the bug that it ended undid confirmed work with exit 0. The manual now has the step.
+
+It was built later. Where the group has no ancestors, the folder counts as later if its version is the last that the home has had, the home has the backup's version too, and its number is no lower. The bare numbers of the earlier bug never decide alone: a folder from before two restores is not the home's last.
 
 ## Test
 
-`scripts/known-bugs/operator/restore-by-0-6-refuses-a-later-folder.py` is expected to fail. It needs release 0.6 in `OLD_PROGRAM`.
+`in_a_group_that_release_0_6_restored_only_the_homes_last_version_is_later` in `crates/content/tests/content/publishing.rs`. The bug's script, with release 0.6, showed it on 0.7 and passes.

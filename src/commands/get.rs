@@ -299,8 +299,17 @@ fn complete(
     };
     for kept in &kept {
         let (path, kept_as) = (escape(&kept.path), escape(&kept.kept_as));
-        out.note(format_args!("`{path}` may have been your own, so it is kept as `{kept_as}`"));
+        let whose = if kept.may_be_another_shares { "another share's" } else { "your own" };
+        out.note(format_args!("`{path}` may have been {whose}, so it is kept as `{kept_as}`"));
     }
+    let in_doubt = kept.iter().filter(|it| it.may_be_another_shares).count() as u64;
+    let failure = failure.or((in_doubt > 0).then(|| {
+        Refusal::BadInput(format!(
+            "{} renamed and not deleted, since nothing says which share an earlier release fetched them \
+             from; delete those that have left this share, and rename the others back",
+            counted(in_doubt, "file")
+        ))
+    }));
     if let Some(path) = spared.first() {
         out.note(format_args!(
             "{} stayed as before, such as `{}`, which this device serves in another share or a \

@@ -87,9 +87,7 @@ impl Restore {
         }
         lines.into_iter().for_each(|line| context.out.note(line));
         context.out.note("these are members; `countdown remove` any that left after the backup");
-        context
-            .out
-            .note("no share can be granted until an owner has shared its latest files again");
+        context.out.note("no share can be granted until an owner has shared it again");
         if devices.iter().any(|it| !it.receives.is_empty()) {
             context
                 .out

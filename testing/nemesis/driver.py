@@ -161,7 +161,9 @@ def restore(w, load, nemesis, dice):
     caps += load.steady + dice.sample(list(load.caps.values()), 20)
     row = w.note("restored", code=code, source=source, old=[cap["id"] for cap in caps])
     w.call("admin", "audit", label="restored"), w.call("admin", "devices", label="restored")
-    w.cli("admin", "share", w.data / "share", "--name", "s", must=False)  # As the manual says to.
+    # As the manual says to. The backup may be older than a mirror's removal.
+    without = [word for name in sorted(nemesis.destroyed) for word in ("--without", name)]
+    w.cli("admin", "share", w.data / "share", "--name", "s", *without, must=False)
     fresh = load.grant("a2", 100)
     ends = [load.read(cap, ("sweep", 0, 1, 1), 10, role="ghost") for cap in caps]
     ends += [load.read(fresh, ("drain", 0, 4, 3), 10, role="restore")] if fresh else []

@@ -6,6 +6,7 @@ mod later_work;
 mod moving_over;
 mod rehearsals;
 mod sharing_again;
+mod taking_up;
 mod withdrawals;
 
 use std::fs::{self, File};
@@ -79,7 +80,7 @@ fn a_publisher_that_is_not_named_loses_its_share_until_it_is_given_back() {
     let _serving = stayed.start("serve");
     assert!(admin.refused(6, "grant ours --to admin --reads 1").contains("ours --add stayed"));
     admin.ok("owners ours --add stayed");
-    stayed.ok("share folder --name ours");
+    stayed.ok("share folder --name ours --without admin");
     let cap = stayed.ok("grant ours --to admin --reads 9");
     assert_eq!(admin.ok(&format!("cat {cap} f")), "plate");
     write(sandbox.path("folder/new"), "plate");
@@ -160,8 +161,9 @@ fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
 
     group.restore(" --trust partner", &[&partner]);
     let _serving = admin.start("serve");
-    assert!(partner.refused(2, "share folder --name reel").contains("`budget` on purpose"));
-    admin.ok("share folder --name reel");
+    let refusal = partner.refused(2, "share folder --name reel --without admin");
+    assert!(refusal.contains("`budget` on purpose"));
+    admin.ok("share folder --name reel --without partner");
     write(sandbox.path("folder/new"), "plate");
     assert_eq!(partner.json("share folder --name reel")["files"], 2);
 }
@@ -185,9 +187,11 @@ fn another_owners_version_after_a_restore_is_not_taken_for_an_earlier_one_of_thi
     let _serving = [admin.start("serve"), partner.start("serve")];
     copy_folder(&sandbox.path("folder"), &sandbox.path("copy"));
     write(sandbox.path("copy/f"), "fix");
-    partner.ok("share copy --name reel --allow-revert --allow-exposure");
+    partner.ok("share copy --name reel --allow-revert --allow-exposure --without admin");
     assert_eq!(admin.once_available(&format!("{share} --path own")).code, 0);
-    assert!(admin.refused(2, share).contains("to `f` in"));
+    let ran = admin.run(share);
+    assert!(ran.code == 0 && ran.stderr.contains("behind at `f`"), "{ran:?}");
+    assert_eq!(going_on::read(&admin, "f"), "fix");
 }
 
 #[test]
@@ -228,7 +232,7 @@ fn a_sole_owners_exclude_holds_for_an_owner_that_is_added_after_a_restore() {
     admin.ok("owners reel --add partner");
     write(sandbox.path("folder/budget"), "secret");
     assert!(partner.refused(2, share).contains("`budget` on purpose"));
-    admin.ok(share);
+    admin.ok(&format!("{share} --without partner"));
     write(sandbox.path("folder/new"), "plate");
     assert_eq!(partner.json(share)["files"], 2);
 }
@@ -249,7 +253,7 @@ fn an_older_ignore_file_does_not_replace_the_one_that_a_backup_has() {
 
     group.restore(" --trust partner", &[&partner]);
     let _serving = admin.start("serve");
-    admin.ok("share own --name reel");
+    admin.ok("share own --name reel --without partner");
     write(sandbox.path("other/studio.bid"), "secret");
     let share = "share other --name reel --allow-revert --allow-unmirrored";
     assert!(partner.refused(2, share).contains("no longer leaves out `studio.bid`"));
@@ -322,7 +326,8 @@ fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
 
     // One owner takes over from the mirror's tree. Another shares what it had before.
     copy_folder(&mirrors.join("taken/newest"), &sandbox.path("copy"));
-    for (folder, share) in [("copy --allow-revert", "taken"), ("old", "lost")] {
+    assert!(admin.refused(2, "share old --name lost").contains("`peer` holds"));
+    for (folder, share) in [("copy --allow-revert", "taken"), ("old --without peer", "lost")] {
         admin.ok(&format!("share {folder} --name {share} --wait"));
         admin.ok(&format!("prune {share} --keep 1"));
     }

@@ -18,6 +18,11 @@ impl Ancestors {
         }
     }
 
+    /// The share has taken up the version at the end of `history`.
+    pub fn set(&mut self, share: ShareId, history: Vec<(GroupId, u64)>) {
+        self.0.insert(share, history);
+    }
+
     pub fn of(&self, share: ShareId) -> Vec<(GroupId, u64)> {
         self.0.get(&share).cloned().unwrap_or_default()
     }

@@ -86,6 +86,23 @@ impl Copies {
         self.progress.insert((share, publisher), Progress { next_version, ..Progress::default() });
     }
 
+    /// Like [`Self::published`], for the version with this `number`. Those between the two are unknown.
+    pub fn taken_up(
+        &mut self,
+        share: ShareId,
+        publisher: DeviceRef,
+        previous: Version,
+        (newest, number): (Version, u64),
+    ) {
+        self.published(share, publisher, previous, newest);
+        let history = self.histories.entry(share).or_default();
+        if history.newest.version_number + 1 != number {
+            history.newest.version_number = number - 1;
+            history.replaced.clear();
+            self.progress.entry((share, publisher)).or_default().next_version = number;
+        }
+    }
+
     /// Forgets all but the last `count` replaced versions, so that no mirror copies or reports them.
     pub fn keep_replaced(&mut self, share: ShareId, count: usize) {
         if let Some(History { replaced, .. }) = self.histories.get_mut(&share) {

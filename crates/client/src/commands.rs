@@ -114,6 +114,16 @@ impl Client {
         .await
     }
 
+    /// See [`Command::TakeUp`].
+    pub async fn take_up(
+        &self,
+        share: Name,
+        later: countdown_model::lineage::Published,
+        has_only_part: bool,
+    ) -> Result<(), Refusal> {
+        self.plain(Command::TakeUp { share, later: later.into(), has_only_part }).await
+    }
+
     /// Gives the group traces of withdrawn files, each with the number of the version that withdrew it.
     /// The oldest come first, and those that the group would drop at once are not sent.
     pub async fn add_traces(&self, share: &Name, traces: &[(u64, u64)]) -> Result<(), Refusal> {

@@ -18,6 +18,18 @@ pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()
 }
 
+/// Like [`replace`], for a file that a power cut may leave older or empty. `contents` gets the new file.
+pub fn replace_unsynced(
+    path: &Path,
+    contents: impl FnOnce(&File) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    let mut file = NamedTempFile::new_in(folder_of(path))?;
+    let contents = contents(file.as_file())?;
+    file.write_all(&contents)?;
+    file.persist(path)?;
+    Ok(())
+}
+
 /// Like [`replace`], but fails with `AlreadyExists` if there is such a file. The folder may be new.
 pub fn create(path: &Path, contents: &[u8]) -> io::Result<()> {
     let staged = staged(path, contents)?;

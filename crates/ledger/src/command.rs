@@ -150,6 +150,9 @@ impl Ledger {
                 self.note_replaced(call.by, share, replaced, untraced);
                 Ok(done)
             }
+            Command::TakeUp { share, later, has_only_part } => {
+                self.take_up(call, share, later, *has_only_part)
+            }
             Command::AddTraces { share, traces } => self.add_traces(call.by, share, traces),
             Command::ReportWatch { share, trouble } => {
                 self.report_watch(call, share, trouble.as_deref())

@@ -98,6 +98,7 @@ mod state;
 mod steps;
 mod sweep;
 mod sweep_results;
+mod taking_up;
 mod team_invitations;
 mod team_leaves;
 mod team_removal;

@@ -124,7 +124,7 @@ impl Ledger {
                  owner share it again",
                 self.devices[share.publisher].name, share.name
             ),
-            _ => "have the owner with the latest files share it again".into(),
+            _ => "have an owner share it again".into(),
         };
         Err(Refusal::Unavailable(format!(
             "`{}` may have had later versions than the backup that this group was restored from; \

@@ -21,6 +21,9 @@ use crate::steps::Request;
 /// Every refill is checked against every fence, so one device may not have more under way.
 const LARGE_COMMANDS_PER_DEVICE: usize = 8;
 
+/// These stand in a capability in place of a root.
+const NO_ROOTS: [countdown_model::Hash; 4] = [NEWEST, ANY_LIVE, CREATES, OVERWRITES];
+
 impl Ledger {
     /// Refuses a command that is too large for the log, or that brings a name which is not fit.
     /// Keeps one out of the log that could only be told to wait.
@@ -52,7 +55,10 @@ impl Ledger {
                 | Command::PublishPart { version, .. }
                 | Command::PublishChanges { version, .. },
                 _,
-            ) if [NEWEST, ANY_LIVE, CREATES, OVERWRITES].contains(&version.root) => {
+            ) if NO_ROOTS.contains(&version.root) => {
+                Err(Refusal::BadInput("no version can have that root".into()))
+            }
+            (Command::TakeUp { later, .. }, _) if NO_ROOTS.contains(&later.version.root) => {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }
             (

@@ -75,7 +75,11 @@ impl Ledger {
 
     /// The last publisher stays on as a mirror if it is still an owner. Otherwise it is dismissed,
     /// since a mirror may fetch every new version.
-    fn become_publisher(&mut self, call: &mut Call, share: ShareId) -> Result<(), Refusal> {
+    pub(crate) fn become_publisher(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+    ) -> Result<(), Refusal> {
         let last = self.shares[share].publisher;
         if last != call.by {
             self.move_charges(share, call.by)?;

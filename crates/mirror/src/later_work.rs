@@ -31,17 +31,9 @@ const PEERS_ASKED_AT_ONCE: usize = 64;
 /// Each peer that answers, with each share of which it has later work. The backup may know of neither
 /// the appointment nor the share, so all peers are asked. See [`Upkeep::LaterWork`] for `share`.
 pub async fn find_later_work(client: &Client, share: &Name) -> Result<Vec<(Name, Name)>, Refusal> {
-    let answers = ask_for_later_work(client, share).await?.into_iter();
-    Ok(answers.flat_map(|(peer, all)| all.into_iter().map(move |it| (peer.clone(), it))).collect())
-}
-
-/// The same by peer, with those that answer that they have none.
-pub async fn ask_for_later_work(
-    client: &Client,
-    share: &Name,
-) -> Result<Vec<(Name, Vec<Name>)>, Refusal> {
     let ask = async |(peer, at): (Name, Endpoint)| {
-        Vec::from_iter(ask_one_for_later_work(client, &at, share).await.map(|it| (peer, it)))
+        let shares = ask_one_for_later_work(client, &at, share).await.unwrap_or_default();
+        Vec::from_iter(shares.into_iter().map(|it| (peer.clone(), it)))
     };
     Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
 }
@@ -56,21 +48,6 @@ pub async fn ask_one_for_later_work(
         Ok(FromMirror::Shares(shares)) => Some(shares),
         _ => None,
     }
-}
-
-/// Each peer that answers and holds later work on `share`, with the root of its last such version.
-pub async fn roots_of_later_work(
-    client: &Client,
-    share: &Name,
-) -> Result<Vec<(Name, Hash)>, Refusal> {
-    let ask = async |(peer, at): (Name, Endpoint)| {
-        let Ok(FromMirror::Versions(roots)) = client.ask_peer(&at, share, Upkeep::LaterRoot).await
-        else {
-            return Vec::new();
-        };
-        Vec::from_iter(roots.first().map(|root| (peer, *root)))
-    };
-    Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
 }
 
 /// Whether `version` has just the paths of the later work on `share`, for each peer that holds any and answers.

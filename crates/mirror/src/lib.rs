@@ -17,6 +17,7 @@ mod further_copies;
 mod gc;
 mod holding;
 mod label;
+mod last_work;
 mod later_work;
 mod manifests;
 mod offers;
@@ -46,9 +47,9 @@ use countdown_model::Refusal;
 
 pub use claims::check_former_copy;
 pub use gc::{Freed, forget, hold_off_pruning, prune};
+pub use last_work::{LastPublished, ask_for_last_work};
 pub use later_work::{
-    ask_for_later_work, ask_one_for_later_work, ask_what_is_set_aside, find_later_work,
-    has_names_of_later_work, roots_of_later_work,
+    ask_one_for_later_work, ask_what_is_set_aside, find_later_work, has_names_of_later_work,
 };
 pub use offers::{OtherOffers, offer};
 pub use records::ShareRecords;

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::calls::{Gains, LONGEST_EXCHANGE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
 use crate::turns::Turns;
-use crate::{Replicator, ShareRecords, WithdrawnList, blocking, while_awaited};
+use crate::{LastPublished, Replicator, ShareRecords, WithdrawnList, blocking, while_awaited};
 
 /// Anyone may call, and each call costs the grantors a question.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -118,7 +118,7 @@ impl Replicator {
                 | Upkeep::Report
                 | Upkeep::SetAside
                 | Upkeep::LaterWork
-                | Upkeep::LaterRoot
+                | Upkeep::LastWork
                 | Upkeep::MissingManifests
                 | Upkeep::HasPruned { .. }
                 | Upkeep::Withdrawals(_)
@@ -179,11 +179,14 @@ impl Replicator {
                 shares.retain(|it| is_admin || is_itself || *it == name);
                 Ok(FromMirror::Shares(shares))
             }
-            Upkeep::LaterRoot if is_owner => {
-                let home = self.home.clone();
-                let roots =
-                    blocking(move || ShareRecords::new(&home).unknown_versions(&name)).await?;
-                Ok(FromMirror::Versions(roots.into_iter().take(1).collect()))
+            Upkeep::LastWork if is_owner => {
+                let (home, library) = (self.home.clone(), self.library.clone());
+                let tell = move || LastPublished::of(&home, &name).tell(&library, share);
+                Ok(FromMirror::LastWork(blocking(tell).await?.into()))
+            }
+            Upkeep::HandIn if is_owner => {
+                LastPublished::of(&self.home, &name).hand_in(&self.client).await?;
+                Ok(FromMirror::Stored)
             }
             Upkeep::LaterNames(names) if is_owner => {
                 let share = self.local_share(&name, share);

@@ -204,6 +204,9 @@ pub enum Command {
     TopUpOfKind { cap: CapId, units: u64, leaves: Option<u32>, writes: bool },
     /// Like `RecordSent`, for files of which the portal cannot tell whether some bytes have left.
     RecordUnconfirmed(Vec<SentFile>),
+    /// `Ok`. An owner tells a restored group of a version that it published after the backup, which
+    /// becomes the newest. Only until the share is published again.
+    TakeUp { share: Name, later: Box<crate::lineage::Published>, has_only_part: bool },
 }
 
 impl Command {

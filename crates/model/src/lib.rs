@@ -13,6 +13,7 @@ pub mod fetching;
 pub mod following;
 pub mod group;
 pub mod limits;
+pub mod lineage;
 pub mod merge;
 pub mod mirror;
 pub mod oversight;

@@ -57,8 +57,31 @@ pub enum Upkeep {
     HasPruned { asked: u64 },
     /// An owner asks whether the last such version of this share has just the paths that have this hash.
     LaterNames(Hash),
-    /// An owner asks for the root of that version.
-    LaterRoot,
+    /// An owner of a restored share asks any peer what it had of the share last.
+    LastWork,
+    /// It then has another owner tell the group of [`LastWork::published`].
+    HandIn,
+}
+
+/// What a device had of a share last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWork {
+    /// The root of the last version that it published or mirrored.
+    pub newest: Option<Hash>,
+    /// The last version that it published. Releases before 0.8 noted none.
+    pub published: Option<crate::lineage::Published>,
+    /// Whether it can still list that version.
+    pub is_served: bool,
+    /// False if its home has been put back from a copy since then.
+    pub is_original: bool,
+    /// The [short](Self::short) roots of its last publications.
+    pub made: Vec<u64>,
+}
+
+impl LastWork {
+    pub fn short(root: Hash) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|byte| root.0[byte]))
+    }
 }
 
 /// A file that has been published, and that its owner waits for.
@@ -187,6 +210,7 @@ pub enum FromMirror {
     /// The places, in the last list of [`AwaitedFile`]s, of those that it does not hold.
     Lacks(Vec<u32>),
     Shares(Vec<Name>),
+    LastWork(Box<LastWork>),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -203,6 +203,16 @@ impl Home {
         ERRANDS.replace(self.0.join(name), move || store(&home, name))
     }
 
+    /// Like [`Self::save`] with no fsync, so a power cut may leave the file older or damaged. `contents`
+    /// gets the new file.
+    pub fn save_unsynced<T: Serialize>(
+        &self,
+        name: &str,
+        contents: impl FnOnce(&fs::File) -> io::Result<T>,
+    ) -> io::Result<()> {
+        files::replace_unsynced(&self.0.join(name), |file| encode(&contents(file)?))
+    }
+
     /// Stores a short record without fsync. It is one write of a fixed length, so that processes
     /// that share a home never mix theirs.
     fn jot<T: Serialize>(&self, name: &str, contents: &T) -> io::Result<()> {

@@ -1,13 +1,12 @@
-"""After a restore, a file gets out although an owner that is off had withdrawn or excluded it.
+"""After a restore, a file gets out although an owner that is off had excluded it.
 
-`ben` does that after the backup, and stays off. There are three cases: a copy of the withdrawn file is put
-into a folder that has all of the backup's version; the share itself was made after the backup; and a writer
-delivers a name that `ben` had excluded, once `ben` is no owner. `--control` makes the backup last.
+`ben` does that after the backup, and stays off. There are two cases: the share itself was made after the backup;
+and a writer delivers a name that `ben` had excluded, once `ben` is no owner. `--control` makes the backup last.
 """
 
 from harness import Site, main, system
 
-CASES = "copied", "later", "delivered"
+CASES = "later", "delivered"
 BLIND = "--allow-revert", "--delete-unseen", "--allow-unmirrored", "--allow-exposure"
 
 
@@ -22,16 +21,11 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
         site.shared("ben", f"{name}-copy", "--allow-unmirrored", *options, name=name)
 
     site.group(["nas", "ben"])
-    begin("copied")
     begin("delivered")
     site.ok("admin", "grantor", "backup", site.root / "backup")
     begin("later")
     site.stop("nas")
-    bid = site.write("copied-copy", {"bid": "private"}) / "bid"
-    change("copied")
-    bid.unlink()
-    change("copied")
-    for name in "later", "delivered":
+    for name in CASES:
         change(name, "--exclude", "bid")
     if control:
         site.ok("admin", "grantor", "backup", site.root / "backup")
@@ -40,10 +34,8 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.start("nas")
 
     for name in CASES if control else ():
-        site.shared("nas", name, *BLIND, name=name)
-    for name in "copied", "later":
-        site.write(name, {"bid": "private"})
-    site.share("nas", "copied", "--allow-exposure", name="copied")
+        site.shared("nas", name, *BLIND, "--without", "ben", name=name)
+    site.write("later", {"bid": "private"})
     site.share("nas", "later", name="later")
     site.ok("nas", "owners", "delivered", "--remove", "ben")
     site.shared("nas", "delivered", name="delivered")

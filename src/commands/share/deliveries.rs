@@ -143,6 +143,7 @@ impl Share {
             settle: Some(0),
             // It stays up to serve them, so a mirror that is down need not stop a farm.
             allow_unmirrored: true,
+            without: Vec::new(),
             wait: false,
             watch: false,
             is_delivery: true,

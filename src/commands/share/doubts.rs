@@ -1,8 +1,9 @@
 //! Keeps new names out of a share while some of its excludes may be unknown.
 //!
 //! Release 0.3 kept each owner's patterns in that owner's home, and a restored group lacks those
-//! that came after its backup. Each owner hands its own in by publishing. Until then the share's
-//! excludes have a mark for that owner, among the hashes of the ignore file's texts.
+//! that came after its backup. Each owner hands its own in by publishing, or by its answer to the
+//! first `share` after the restore. Until then the share's excludes
+//! have a mark for that owner, among the hashes of the ignore file's texts.
 
 use std::fs::Metadata;
 use std::path::Path;
@@ -12,6 +13,7 @@ use countdown_model::excludes::{Basis, is_mark};
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{Hash, Name, Refusal, SharePath};
 
+use super::answers::Heard;
 use super::since_backup::{SinceBackup, mark, owners_number};
 use super::wording::{Entries, deepest, named};
 
@@ -31,7 +33,7 @@ impl Doubts {
     /// `knows_its_own` is whether this home has patterns that an earlier group was told. It or the folder
     /// knows this device's excludes up to the version `known_until`.
     pub fn of(
-        (share, since): (&ShareView, &SinceBackup),
+        (share, since, heard): (&ShareView, &SinceBackup, &Heard),
         basis: &Basis,
         myself: &Name,
         (knows_its_own, known_until): (bool, u64),
@@ -44,6 +46,7 @@ impl Doubts {
             marks.extend(share.owners.iter().map(mark));
             marks.extend((had_several && share.owners.len() == 1).then_some(ANYONE));
         }
+        marks.retain(|it| heard.complete.iter().all(|owner| mark(owner) != *it));
         // The backup lacks the owners that came later, and a device may have lost its home with the group.
         marks.extend(since.excluders.keys().copied().map(mark_of));
         let last_own = since.excluders.get(&owners_number(myself)).copied();

@@ -15,6 +15,7 @@ use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
+use super::answers::Heard;
 use super::doubts::Doubts;
 use super::ignore_texts::{as_in_release_0_3, as_meant, hash, leaves_out_all_of};
 use super::since_backup::{SinceBackup, mark};
@@ -60,6 +61,7 @@ pub(super) struct Facts<'a> {
     /// Its newest version, if this device has it.
     pub newest: Option<&'a Catalog>,
     pub since_backup: &'a SinceBackup,
+    pub heard: &'a Heard,
     /// The text of that version's ignore file, if this device [lacks](Share::lacks_text) it. Otherwise empty.
     pub fetched_text: &'a str,
 }
@@ -134,7 +136,7 @@ impl Share {
         folders: FoldersRules,
         first: bool,
     ) -> Result<Rules> {
-        let Facts { group, basis, live, newest, since_backup, fetched_text } = *facts;
+        let Facts { group, basis, live, newest, since_backup, heard, fetched_text } = *facts;
         let (file, listed) = (self.remembered_in(), folders.text.clone());
         let before: Remembered = home.load(&file)?.unwrap_or_default();
         let homes_last = before.group.map(|it| (it, before.number.unwrap_or(u64::MAX)));
@@ -201,7 +203,7 @@ impl Share {
         let known = (before.group.is_some_and(|it| it != group), known_until.unwrap_or(0));
         let doubts = match live {
             _ if first && self.allow_exposure => Doubts::default(),
-            Some((share, myself)) => Doubts::of((share, since_backup), basis, myself, known),
+            Some((share, myself)) => Doubts::of((share, since_backup, heard), basis, myself, known),
             None => Doubts::of_a_lost_share(since_backup, known.1),
         };
         let is_in_force = ignore_texts.last().map_or("", String::as_str) == folders.text;

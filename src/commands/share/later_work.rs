@@ -2,9 +2,7 @@
 
 use countdown_client::Client;
 use countdown_content::{Library, Proposal};
-use countdown_mirror::{
-    ask_for_later_work, find_later_work, has_names_of_later_work, roots_of_later_work,
-};
+use countdown_mirror::{find_later_work, has_names_of_later_work};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal};
 
@@ -35,64 +33,41 @@ pub(super) fn require_shared_again(start: &Start) -> Result<(), Refusal> {
     )))
 }
 
-/// Why another device may have later work than the backup's version.
-async fn later_work_elsewhere(
-    client: &Client,
-    share: &ShareView,
-    myself: &Name,
-) -> Result<Option<String>, Refusal> {
-    let answers = ask_for_later_work(client, &share.name).await?;
-    if let Some((peer, _)) = answers.iter().find(|it| it.1.contains(&share.name)) {
-        return Ok(Some(format!("`{peer}` holds")));
-    }
-    let mut mirrors = share.appointments.iter().map(|it| &it.0).filter(|it| *it != myself);
-    if let Some(peer) = mirrors.find(|peer| answers.iter().all(|it| it.0 != **peer)) {
-        return Ok(Some(format!("`{peer}`, which does not answer, may hold")));
-    }
-    // A peer answers only for what it has mirrored.
-    let owner = share.owners.iter().find(|it| *it != myself);
-    Ok(owner.map(|owner| format!("`{owner}` may have published")))
-}
-
 impl Share {
-    /// A job or a watch starts with nobody to choose the latest folder. So it may be the first to publish after
-    /// a restore only if nothing speaks for later work than its own.
-    pub(super) async fn require_latest_work(
+    /// For a version that no owner could hand in, because its publisher is lost, is no owner in the backup, or
+    /// ran an earlier release. Only the user can say that the version `root` may follow it.
+    pub(super) fn require_latest_work(
         &self,
-        client: &Client,
         library: &Library,
         start: &Start,
         (root, proposal): (Hash, &Proposal),
     ) -> Result<(), Refusal> {
-        let is_unattended = (self.watch || !self.paths.is_empty()) && !self.allow_revert;
-        let Some(share) = start.live().filter(|it| is_unattended && it.unconfirmed.is_some())
+        let Some(share) = start.live().filter(|it| it.unconfirmed.is_some() && !self.allow_revert)
         else {
             return Ok(());
         };
-        let elsewhere = match proposal.continues {
-            None if !self.paths.is_empty() => return require_shared_again(start),
-            Some(base) if base != share.newest.root => {
-                // A mirror that is only behind the folder holds a version that this home has too.
-                let mut held = roots_of_later_work(client, &share.name).await?.into_iter();
-                let unknown = held
-                    .find(|it| library.unbound_catalog(&share.name, it.1).is_err() && it.1 != base);
-                unknown.map(|(peer, _)| format!("`{peer}` holds"))
-            }
-            _ => later_work_elsewhere(client, share, &start.myself.name).await?,
+        // The folder's record may name such a version. A mirror that is only behind it holds one that this
+        // home has too. The home has `root` itself if an earlier attempt failed.
+        let later = proposal.continues.filter(|it| *it != share.newest.root);
+        let is_passed_over = |(device, held): &&(Name, Hash)| {
+            let is_earlier = later.is_some()
+                && *device != start.myself.name
+                && library.unbound_catalog(&share.name, *held).is_ok();
+            !(is_earlier || later == Some(*held) || root == *held)
         };
-        // The home has `root` itself if an earlier attempt failed.
-        let known = [Some(share.newest.root), proposal.continues, Some(root)];
-        let here = library.newest(share.id).ok().flatten();
-        let here = here.filter(|it| !start.is_by_another() && !known.contains(&Some(it.root)));
-        let Some(cause) = elsewhere.or(here.map(|_| "this device has".into())) else {
+        if let Some((device, _)) = start.heard.unexplained.iter().find(is_passed_over) {
+            return Err(Refusal::BadInput(format!(
+                "nothing was published, as `{device}` holds a version of `{}` that no owner could hand in, \
+                 and this folder may lack its work; make its publisher an owner, or share the folder that has \
+                 that work, with --allow-revert if it is this one. Add --without {device} to go on without it",
+                share.name
+            )));
+        }
+        let is_settled = |it| start.heard.complete.contains(it) || self.without.contains(it);
+        if self.paths.is_empty() || proposal.continues.is_some() || is_settled(&share.publisher) {
             return Ok(());
-        };
-        Err(Refusal::BadInput(format!(
-            "nothing was published, as {cause} a version of `{}` that the restored group does not \
-             know, and this folder may lack its work; first share the folder that has the latest \
-             files, or add --allow-revert if this is that folder",
-            share.name
-        )))
+        }
+        require_shared_again(start)
     }
 
     /// Only `--delete-unseen` lets the version `root` drop files that the folder says nothing about.
@@ -121,7 +96,7 @@ impl Share {
         {
             return Err(Refusal::Unavailable(format!(
                 "cannot list the backup's version of `{name}`, and this folder has other names than \
-                 the later work; share a copy of `mirrors/{name}/newest` from a mirror's home with \
+                 the later work; share what `countdown mirror export` writes on a mirror with \
                  --allow-revert, or replace the share with all of this folder by adding --delete-unseen"
             )));
         }

@@ -1,12 +1,14 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
 mod announce;
+mod answers;
 mod changes;
 mod deliveries;
 mod doubts;
 mod excludes;
 mod folders;
 mod hashes;
+mod hearing;
 mod ignore_texts;
 mod late_excludes;
 mod later_work;

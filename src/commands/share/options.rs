@@ -65,6 +65,9 @@ pub struct Share {
     /// Publish the rest if some files cannot be read or shared. The share keeps what it has there
     #[arg(long, help_heading = ANSWERS)]
     pub(super) skip_unshareable: bool,
+    /// After a restore, go on without this device and what only it knows. May be repeated
+    #[arg(long, value_name = "DEVICE", help_heading = ANSWERS)]
+    pub(super) without: Vec<Name>,
     /// Whether a receiver is publishing writers' files. That changes none of the share's rules.
     #[arg(skip)]
     pub(super) is_delivery: bool,

@@ -9,11 +9,12 @@ use countdown_client::Client;
 use countdown_content::{Library, Proposal};
 use countdown_model::excludes::Basis;
 use countdown_model::mirror::CopyState;
-use countdown_model::query::ShareView;
+use countdown_model::query::{DeviceView, ShareView};
 use countdown_model::{Name, Refusal, Scope, SharePath};
 use tokio::task::block_in_place;
 
 use super::Share;
+use super::answers::Heard;
 use super::excludes::Facts;
 use super::round::Round;
 use super::start::Start;
@@ -79,19 +80,13 @@ impl Share {
         library: &Library,
         first: bool,
     ) -> Result<Start> {
-        let name = &self.name;
-        let (myself, share, basis) =
-            tokio::join!(client.myself(), client.share(name.clone()), client.basis(name.clone()));
-        let myself = myself?;
-        let share = match share {
-            Ok(share) if !share.owners.contains(&myself.name) => bail!(not_an_owner(name)),
-            Ok(share) if share.ended && !first => bail!(was_unshared(name)),
-            Ok(share) => Some(share),
-            Err(Refusal::NoSuchName(_)) => None,
-            Err(refusal) => bail!(refusal),
-        };
-        // The two answers may differ in age. Publishing then fails, since it names a part of each.
-        let basis = Basis { newest: share.as_ref().map(|share| share.newest.root), ..basis? };
+        let (name, mut heard) = (&self.name, Heard::default());
+        let (mut myself, mut share, mut basis) = self.ask_group(client, first).await?;
+        let restored = share.as_ref().filter(|it| it.unconfirmed.is_some() && !it.ended);
+        if let Some(restored) = restored.filter(|_| !self.is_delivery) {
+            heard = self.hear_everyone(context, client, library, (restored, &myself.name)).await?;
+            (myself, share, basis) = self.ask_group(client, first).await?;
+        }
         let catalog = share.as_ref().and_then(|it| library.catalog(it.id, it.newest.root).ok());
         let group = client.group().roster().group;
         let live = share.as_ref().filter(|share| !share.ended).map(|share| (share, &myself.name));
@@ -107,10 +102,38 @@ impl Share {
             }
             _ => String::new(),
         };
-        let facts =
-            Facts { group, basis: &basis, live, newest, since_backup: &since_backup, fetched_text };
+        let facts = Facts {
+            group,
+            basis: &basis,
+            live,
+            newest,
+            since_backup: &since_backup,
+            heard: &heard,
+            fetched_text,
+        };
         let rules = block_in_place(|| self.rules(&context.home, &facts, folders, first))?;
-        Ok(Start { myself, share, basis, catalog, rules, since_backup })
+        Ok(Start { myself, share, basis, catalog, rules, since_backup, heard })
+    }
+
+    async fn ask_group(
+        &self,
+        client: &Client,
+        first: bool,
+    ) -> Result<(DeviceView, Option<ShareView>, Basis)> {
+        let name = &self.name;
+        let (myself, share, basis) =
+            tokio::join!(client.myself(), client.share(name.clone()), client.basis(name.clone()));
+        let myself = myself?;
+        let share = match share {
+            Ok(share) if !share.owners.contains(&myself.name) => bail!(not_an_owner(name)),
+            Ok(share) if share.ended && !first => bail!(was_unshared(name)),
+            Ok(share) => Some(share),
+            Err(Refusal::NoSuchName(_)) => None,
+            Err(refusal) => bail!(refusal),
+        };
+        // The two answers may differ in age. Publishing then fails, since it names a part of each.
+        let basis = Basis { newest: share.as_ref().map(|share| share.newest.root), ..basis? };
+        Ok((myself, share, basis))
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Library, Proposal, Shared};
-use countdown_mirror::{Awaited, OtherOffers, require_unshare_heard};
+use countdown_mirror::{Awaited, LastPublished, OtherOffers, require_unshare_heard};
 use countdown_model::{Hash, Refusal, Scope};
 use tokio::task::block_in_place;
 
@@ -206,7 +206,7 @@ impl Share {
         let may_revert = self.allow_revert && round.changes.is_none();
         let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
         let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
-        self.require_latest_work(client, library, &start, (version.root, proposal)).await?;
+        block_in_place(|| self.require_latest_work(library, &start, (version.root, proposal)))?;
         if let Some(folders) = &start.rules.folders
             && !(proposal.excluded.is_empty() || scope.covers(&Excludes::FILE.parse()?))
         {
@@ -233,6 +233,12 @@ impl Share {
             Ok(offers) => offers,
             Err(error) => return self.overtaken_or(error, client, &start).await,
         };
+        let published = start.published(client.group().roster().group, version);
+        if let Err(error) =
+            block_in_place(|| LastPublished::of(&context.home, &self.name).note(published))
+        {
+            tracing::warn!("cannot note the version for a restore: {error}");
+        }
         self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
         start.rules.remember(&context.home, &start.basis, start.number_of(version))?;
         Ok(Try::Published(turn, start.into(), shared, offers))

@@ -3,9 +3,11 @@
 use countdown_content::Catalog;
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
+use countdown_model::lineage::Published;
 use countdown_model::query::{DeviceView, ShareView};
-use countdown_model::{Name, Scope};
+use countdown_model::{GroupId, Name, Scope};
 
+use super::answers::Heard;
 use super::excludes::Rules;
 use super::since_backup::SinceBackup;
 
@@ -18,6 +20,8 @@ pub(super) struct Start {
     pub catalog: Option<Catalog>,
     pub rules: Rules,
     pub since_backup: SinceBackup,
+    /// Empty, unless the share is yet to be published in its restored group.
+    pub heard: Heard,
 }
 
 impl Start {
@@ -37,6 +41,18 @@ impl Start {
     /// The number that `version` has if it is published next.
     pub fn number_of(&self, version: Version) -> u64 {
         self.share.as_ref().map_or(1, |it| it.number + u64::from(it.newest != version))
+    }
+
+    /// What the home notes of `version` once that is published in `group`.
+    pub fn published(&self, group: GroupId, version: Version) -> Published {
+        let number = self.number_of(version);
+        let earlier = self.share.iter().flat_map(|it| it.ancestors.iter().copied());
+        Published {
+            history: earlier.chain([(group, number)]).collect(),
+            version,
+            excludes: self.rules.published.clone(),
+            resumed: self.share.as_ref().map_or(0, |it| if it.ended { number } else { it.resumed }),
+        }
     }
 
     pub fn has_new_rules(&self) -> bool {

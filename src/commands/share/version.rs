@@ -54,6 +54,10 @@ impl Share {
             is_by_another: start.is_by_another(),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
             ancestors: start.share.iter().flat_map(|it| it.ancestors.clone()).collect(),
+            homes_newest: start
+                .live()
+                .filter(|it| it.unconfirmed.is_some() && start.catalog.is_some())
+                .and_then(|it| Some(library.newest(it.id).ok()??.root)),
             withdrawn_since_backup: start.since_backup.withdrawn.clone(),
             patterns: start.rules.published.patterns.clone(),
             ignore_text: start.rules.text_to_record,

@@ -60,9 +60,6 @@ struct Owner {
     watch: Option<Process>,
     /// That of its shot.
     disk: Option<Disk>,
-    /// The looks at which it last shared all of its folder, and last had a watch.
-    shared_at: usize,
-    watched_at: usize,
     /// Whether it has had a watch since its shot was last shared by hand.
     was_watched: bool,
 }
@@ -71,14 +68,7 @@ struct Studio<'a> {
     cluster: &'a Cluster,
     part: Part,
     grantors: Grantors,
-    /// Whether a prune has run since the last backup.
-    has_pruned: bool,
-    /// How often the newest version was looked at, and at which of those looks the backup was made,
-    /// and each file or folder was last seen to change.
-    looks: usize,
-    backed_up_at: usize,
-    changed_at: HashMap<String, usize>,
-    folders: BTreeSet<String>,
+    has_watched: bool,
     follower: String,
     owners: Vec<Owner>,
     texts: HashMap<[u8; 32], String>,
@@ -136,19 +126,13 @@ impl<'a> Studio<'a> {
             saving: None,
             watch: None,
             disk: None,
-            shared_at: 0,
-            watched_at: 0,
             was_watched: false,
         };
         let mut studio = Self {
             cluster,
             part,
             grantors: Grantors::default(),
-            has_pruned: false,
-            looks: 0,
-            backed_up_at: 0,
-            changed_at: HashMap::new(),
-            folders: BTreeSet::new(),
+            has_watched: false,
             follower: String::new(),
             owners: DEVICES.map(owner).into(),
             texts: HashMap::new(),
@@ -175,14 +159,8 @@ impl<'a> Studio<'a> {
         }
         let Owner { top, shot, disk, .. } = &mut studio.owners[1];
         *disk = Some(Disk::mount(cluster, &top.join(shot)));
-        studio.back_up();
-        studio.owners[0].shared_at = studio.looks;
+        Grantors::back_up(cluster);
         studio
-    }
-
-    fn back_up(&mut self) {
-        Grantors::back_up(self.cluster);
-        (self.has_pruned, self.backed_up_at) = (false, self.looks);
     }
 
     fn follow(&mut self) {
@@ -224,7 +202,7 @@ impl<'a> Studio<'a> {
                 "loses its disk".into()
             }
             (20, _) => {
-                self.back_up();
+                Grantors::back_up(self.cluster);
                 "is there at a backup".into()
             }
             (0..2, Some(path)) => {
@@ -266,7 +244,6 @@ impl<'a> Studio<'a> {
             (14, _) => self.start_or_kill_watch(at),
             (15, _) if random.random() => {
                 let ran = self.cluster.device(owner.device).run("prune reel --keep 1");
-                self.has_pruned = true;
                 format!("prunes, with exit {}", ran.code)
             }
             _ => {
@@ -281,70 +258,21 @@ impl<'a> Studio<'a> {
         disks.filter(|disk| disk.is_away).for_each(Disk::go_or_come);
     }
 
-    /// The owner `at` then shares the latest files, with no option that it is not asked for.
+    /// The owner `at` then shares with no option, whoever has published last.
     fn restore(&mut self, at: usize) {
         self.bring_disks_back();
         self.owners[at].finish_saving();
         self.fetch(at);
         self.owners.iter_mut().for_each(|owner| owner.watch = None);
         self.grantors.restore(self.cluster, &DEVICES);
-        self.share(at, &format!(" --path {}", self.owners[at].shot), &[2]);
-
-        let excludes = self.excluded.iter().map(|ending| format!(" --exclude *.{ending}"));
-        let confirm = String::from_iter(excludes) + " --allow-exposure";
-        let (mut options, mut is_unlisted) = (String::new(), false);
-        loop {
-            // The backup's version may have been pruned, so that nothing can be compared with it.
-            let is_final = |ran: &Ran| {
-                ran.code != 6 || (self.has_pruned && ran.stderr.contains("--allow-revert"))
-            };
-            let ran = self.run_share(at, &options, is_final);
-            let asked = [" --allow-revert", " --allow-exposure"]
-                .into_iter()
-                .find(|it| ran.stderr.contains(it) && !options.contains(it));
-            // Then every name may be one that it left out.
-            is_unlisted |= ran.code == 6;
-            if let (2, Some(option), false) = (ran.code, asked, is_unlisted) {
-                self.assert_is_needed(at, option, &ran);
-            }
-            match (ran.code, asked) {
-                // The backup has files that were deleted since, and that this folder never had.
-                (0, _) if ran.stderr.contains("is behind") && !options.contains(DELETE) => {
-                    options += DELETE;
-                }
-                (0, _) => break,
-                (6, Some(option)) => options += &format!("{option}{DELETE}"),
-                (2, Some(" --allow-exposure")) => options += &confirm,
-                (2, Some(option)) => options += option,
-                _ => panic!("`share{options}` after the restore: {ran:?}"),
-            }
+        let ran = self.run_share(at, "", |ran| ran.code != 6);
+        if ran.code != 0 {
+            // A watch may have been killed after publishing, and before its home had noted that.
+            let is_unnoted = self.has_watched && ran.stderr.contains("no owner could hand in");
+            assert!(is_unnoted, "`share` after the restore: {ran:?}");
+            self.share(at, &format!(" --allow-revert{DELETE} --allow-exposure"), &[0]);
         }
         self.follow();
-        // The others' excludes are in doubt until somebody says that it knows them all.
-        self.share(at, &confirm, &[0]);
-    }
-
-    /// After a restore, `option` may be demanded only for paths at which the backup's version may
-    /// differ from what the folder has published, or for names that it may lack.
-    fn assert_is_needed(&self, at: usize, option: &str, ran: &Ran) {
-        let Owner { shot, shared_at, watched_at, .. } = &self.owners[at];
-        let is_a_path =
-            |it: &&str| ["plates", "common", "shots"].iter().any(|top| it.starts_with(top));
-        let named = Vec::from_iter(ran.stderr.split('`').skip(1).step_by(2).filter(is_a_path));
-        assert!(!named.is_empty(), "{ran:?}");
-        for path in named {
-            let has_changed_since = |look| self.changed_at.get(path).is_some_and(|it| *it > look);
-            // A watch may have published it between two looks.
-            let is_in_doubt = has_changed_since(self.backed_up_at)
-                || (path.starts_with(shot) && *watched_at >= self.backed_up_at);
-            let is_needed = match option {
-                " --allow-exposure" => {
-                    !self.newest.contains_key(path) && !self.folders.contains(path)
-                }
-                _ => !path.starts_with(shot) && has_changed_since(*shared_at),
-            };
-            assert!(is_in_doubt || is_needed, "`{path}` needs no{option}: {ran:?}");
-        }
     }
 
     fn start_or_kill_watch(&mut self, at: usize) -> String {
@@ -360,6 +288,7 @@ impl<'a> Studio<'a> {
         self.owners[at].watch =
             Some(Process::start(self.command(at, &line).stderr(notes.unwrap())));
         self.owners[at].was_watched = true;
+        self.has_watched = true;
         "starts a watch".into()
     }
 
@@ -454,7 +383,6 @@ impl<'a> Studio<'a> {
         self.fetch(at);
         self.share(at, "", &[0]);
         self.inspect();
-        self.owners[at].shared_at = self.looks;
     }
 
     /// Makes all but the owner's shot as it is in the newest version.
@@ -509,16 +437,9 @@ impl<'a> Studio<'a> {
 
     /// Judges the newest version.
     fn inspect(&mut self) {
-        let (now, folders) = self.list();
-        self.looks += 1;
-        let watching = self.owners.iter_mut().filter(|it| it.watch.is_some());
-        watching.for_each(|it| it.watched_at = self.looks);
-        let before = std::mem::replace(&mut self.folders, folders.into_iter().collect());
-        let changed = before.symmetric_difference(&self.folders);
-        self.changed_at.extend(changed.map(|path| (path.clone(), self.looks)));
+        let (now, _) = self.list();
         for path in now.keys().chain(self.newest.keys()) {
             let (before, after) = (self.newest.get(path), now.get(path));
-            self.changed_at.extend((before != after).then(|| (path.clone(), self.looks)));
             if self.is_excluded(path) {
                 assert_eq!(after, None, "`{path}` is excluded");
             } else if before != after {

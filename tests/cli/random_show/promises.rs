@@ -122,7 +122,7 @@ impl<'a> Studio<'a> {
             _ => {
                 self.fetch_all();
                 self.grantors.restore(self.cluster, &PEERS);
-                self.start_again(" --allow-revert --delete-unseen --allow-exposure");
+                self.go_on("");
                 Grantors::back_up(self.cluster);
             }
         }
@@ -166,7 +166,7 @@ impl<'a> Studio<'a> {
         self.jobs_frames.retain(|hash, _| start != with_lines && self.confirmed.contains_key(hash));
         let ran = self.share("job", " --path sh --wait");
         // A task loses one frame, keeps three files and adds one, so each earlier frame stays in doubt.
-        let is_in_doubt = ran.stderr.contains("new work was published");
+        let is_in_doubt = ran.stderr.contains("Any other change was published");
         let expected = if self.jobs_frames.is_empty() { (0, false) } else { (2, true) };
         assert_eq!(
             (ran.code, is_in_doubt),
@@ -237,6 +237,15 @@ impl<'a> Studio<'a> {
 
     /// The owner has asked for a share that is just the main folder.
     fn start_again(&mut self, options: &str) {
+        self.go_on(options);
+        self.confirmed = self
+            .files_in("main")
+            .into_iter()
+            .filter(|it| !it.1.starts_with('.') && !self.is_ignored(&it.1))
+            .collect();
+    }
+
+    fn go_on(&mut self, options: &str) {
         self.ok("main", options);
         for line in [
             "owners reel --add peer-1",
@@ -247,11 +256,6 @@ impl<'a> Studio<'a> {
             assert_eq!(ran.code, 0, "{ran:?}");
         }
         self.follow();
-        self.confirmed = self
-            .files_in("main")
-            .into_iter()
-            .filter(|it| !it.1.starts_with('.') && !self.is_ignored(&it.1))
-            .collect();
     }
 
     fn judge(&self) {

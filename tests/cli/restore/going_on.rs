@@ -10,7 +10,7 @@ use crate::reverts::assert_conflict;
 
 /// The text that a reader of the newest version gets at `path`.
 #[track_caller]
-fn read(admin: &Device, path: &str) -> String {
+pub(super) fn read(admin: &Device, path: &str) -> String {
     let cap = admin.ok("grant reel --to admin --reads 99");
     admin.once_available(&format!("cat {cap} {path}"));
     admin.ok(&format!("cat {cap} {path}"))
@@ -18,7 +18,7 @@ fn read(admin: &Device, path: &str) -> String {
 
 #[test]
 fn a_scratch_folder_keeps_its_earlier_tasks_and_its_private_files_stay_out() {
-    for (next, paths) in [("", ""), ("echo secret > job/budget", " --path c")] {
+    for (next, paths) in [("", " --keep-deleted"), ("echo secret > job/budget", " --path c")] {
         let sandbox = Sandbox::new();
         let mut group = Group::found(&sandbox, 141);
         let devices @ [admin, mirror] = &[sandbox.device("admin"), group.admit("mirror")];
@@ -89,13 +89,13 @@ fn a_first_share_with_a_path_brings_back_no_withdrawn_file() {
         shell(&sandbox, "cp -a reel copy; rm copy/deep/down/offer; mkdir job; cp reel/1 job");
         admin.ok(SECOND);
         group.restore("", &[]);
-        let share = format!("share {folder} --name reel --path 1");
+        let share = format!("share {folder} --name reel --path 1 --without admin");
         admin.refused(2, &share);
         assert!(admin.refused(2, &format!("{share} --allow-revert")).contains("`deep/down/offer`"));
         let ran = admin.run(&format!("{share} --allow-revert --delete-unseen"));
         assert!(ran.code == 0 && ran.stderr.contains("deleted `deep/down/offer`"), "{ran:?}");
         assert_eq!(admin.json("share job --name reel --path 1")["files"], 4);
-        assert_conflict(&admin, FIRST, "`deep/down/offer`");
+        assert_eq!(admin.json(FIRST)["files"], 4);
     }
 }
 
@@ -109,7 +109,7 @@ fn a_first_share_with_a_path_brings_back_no_name_that_another_owner_may_have_exc
     write(sandbox.path("reel/budget"), "secret");
     admin.ok(FIRST);
     group.restore(" --trust-all", &[]);
-    let share = format!("{FIRST} --path 1");
+    let share = format!("{FIRST} --path 1 --without admin --without partner");
     assert!(admin.refused(2, &share).contains("`budget` on purpose"));
     assert_eq!(admin.json(&format!("{share} --exclude budget"))["files"], 4);
 }
@@ -126,7 +126,8 @@ fn no_job_or_watch_is_the_first_to_share_while_a_mirror_has_later_work() {
     group.restore(" --trust-all", &[&partner]);
     let _serving = [admin.start("serve"), partner.start("serve")];
     for option in ["--path 1", "--watch"] {
-        assert!(admin.refused(2, &format!("{FIRST} {option}")).contains("`partner` holds"));
+        let refusal = admin.refused(2, &format!("{FIRST} {option} --without admin"));
+        assert!(refusal.contains("`partner` holds"));
     }
     admin.ok(&format!("{SECOND} --path 1"));
     assert_eq!(read(&admin, "cut"), "later");
@@ -289,7 +290,8 @@ fn a_first_share_with_a_path_deletes_no_file_that_was_put_back() {
     group.restore("", &[]);
     write(sandbox.path("job/3"), "3");
     let job = "share job --name reel --path 3";
-    assert!(admin.refused(2, &format!("{job} --allow-revert")).contains("withdrew `1`"));
+    let refusal = admin.refused(2, &format!("{job} --allow-revert --without admin"));
+    assert!(refusal.contains("withdrew `1`"));
     admin.ok(FIRST);
     assert_eq!(admin.json(job)["files"], 5);
 }
@@ -309,35 +311,8 @@ fn allow_revert_alone_deletes_no_unseen_file_of_a_pruned_version() {
     drop(serving);
     group.restore(" --trust-all", &[&partner]);
     let _serving = [admin.start("serve"), partner.start("serve")];
-    assert!(admin.refused(6, &format!("{FIRST} --allow-revert")).contains("has other names"));
-}
-
-#[test]
-fn no_job_is_the_first_to_share_while_later_work_may_be_out_of_sight() {
-    // Whether the job's folder is itself later than the backup, and who publishes after it.
-    for (role, is_ahead, last, cause) in [
-        (Some("mirror add reel --to partner"), false, 0, "`partner`, which does not answer"),
-        (Some("owners reel --add partner"), false, 1, "`partner` may have published"),
-        (None, false, 0, "this device has"),
-        (None, true, 0, "this device has"),
-    ] {
-        let sandbox = Sandbox::new();
-        let (mut group, devices, serving) = with_a_share(&sandbox);
-        if let Some(role) = role {
-            devices[0].ok(role);
-        }
-        group.back_up();
-        if is_ahead {
-            write(sandbox.path("reel/2"), "retake");
-            devices[0].ok(FIRST);
-        }
-        shell(&sandbox, "cp -a reel copy; echo later > copy/cut");
-        devices[last].ok(SECOND);
-        drop(serving);
-        group.restore(" --trust-all", &[&devices[1]]);
-        let refusal = devices[0].refused(2, &format!("{FIRST} --path 1"));
-        assert!(refusal.contains(cause), "{refusal}");
-    }
+    let refusal = admin.refused(6, &format!("{FIRST} --allow-revert --without admin"));
+    assert!(refusal.contains("has other names"));
 }
 
 #[test]
@@ -351,7 +326,8 @@ fn a_second_restore_of_one_backup_brings_back_no_withdrawn_file() {
         admin.ok(SECOND);
         group.restore("", &[]);
     }
-    assert_conflict(&admin, FIRST, "`bid`");
+    assert_conflict(&admin, &format!("{FIRST} --without admin"), "`bid`");
+    assert_eq!(admin.json(FIRST)["files"], 3);
     assert_eq!(admin.json(SECOND)["files"], 3);
 }
 
@@ -390,7 +366,7 @@ fn what_a_rehearsals_get_deletes_stays_in_the_real_share() {
     let grantors = start_grantors(&sandbox, &admin, 151..154);
     let endpoints = endpoints(&grantors);
     rehearser.ok(&format!("grantor restore backup {endpoints} --trust-all --leave-group"));
-    rehearser.ok(SECOND);
+    rehearser.ok(&format!("{SECOND} --without admin"));
     fetch(&rehearser);
     shell(&sandbox, "test ! -e work/3");
     assert_eq!(admin.json("share work --name reel")["files"], 5);

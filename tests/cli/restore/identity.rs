@@ -5,6 +5,7 @@ use countdown_model::ShareId;
 use countdown_model::command::Version;
 
 use super::Group;
+use super::sharing_again::shell;
 use crate::common::{Device, Sandbox, eventually, noise, write};
 
 #[test]
@@ -64,6 +65,36 @@ fn a_copy_with_no_record_is_adopted_by_the_listings_of_its_own_share_from_before
     ["kept", "new"].into_iter().for_each(|it| get(it, " --adopt"));
     let is_there = |file| sandbox.path("job").join(file).exists();
     assert_eq!(["first", "plate", "second", "texture"].map(is_there), [false, true, true, true]);
+}
+
+#[test]
+fn a_file_that_release_0_6_fetched_from_an_unknown_share_is_renamed_and_named() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 166);
+    let (admin, reader) = (sandbox.device("admin"), group.admit("reader"));
+    let get = |options| {
+        format!("get {} copy --delete{options}", admin.ok("grant reel --to reader --reads 99"))
+    };
+    for file in ["a", "b", "c", "d", "bid", "gone/bid", "edited"] {
+        write(sandbox.path("reel").join(file), file);
+    }
+    admin.ok("share reel --name reel");
+    let serving = admin.start("serve");
+    reader.ok(&get(""));
+    drop(serving);
+    shell(&sandbox, &format!("cd {}/cache; rm -r copies labels", reader.home.display()));
+    group.back_up();
+
+    group.restore("", &[&reader]);
+    let _serving = admin.start("serve");
+    shell(&sandbox, "rm -r reel/bid reel/gone reel/edited; echo own | tee copy/own copy/edited");
+    admin.ok("share reel --name reel --allow-shrink");
+    reader.ok(&get(""));
+    shell(&sandbox, "test -e copy/bid");
+    let refusal = reader.refused(2, &get(" --adopt"));
+    assert!(refusal.contains("`bid.kept-1`") && refusal.contains("`gone/bid.kept-1`"), "{refusal}");
+    reader.ok(&get(" --adopt"));
+    shell(&sandbox, "cd copy; ls a own edited bid.kept-1; test ! -e bid; test ! -e gone/bid");
 }
 
 #[test]

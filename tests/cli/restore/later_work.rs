@@ -52,7 +52,7 @@ fn a_mirror_keeps_later_work_that_lies_outside_its_restored_paths() {
     drop(serving);
 
     group.restore(" --trust-all", &[&peer]);
-    admin.ok("share folder --name reel");
+    admin.ok("share folder --name reel --without admin --without peer");
     let _serving = [admin.start("serve"), peer.start("serve")];
     admin.await_any_mirrors("share folder --name reel");
     admin.ok("prune reel --keep 1");
@@ -240,7 +240,8 @@ fn the_work_of_an_owner_that_the_backup_lacks_is_named_before_and_after_it_is_se
     nas.refused(6, "grant reel --to nas --reads 9");
 
     // The first owner knows nothing of that work, and shares what it has.
-    nas.await_any_mirrors("share folder --name reel");
+    assert!(nas.refused(2, "share folder --name reel").contains("`peer` holds"));
+    nas.await_any_mirrors("share folder --name reel --without peer");
     let row = admin.json("mirror list")[0].take();
     let folder = row["set_aside"][0].as_str().unwrap_or_else(|| panic!("{row}"));
     let aside = peer.home.join("mirrors").join(folder);
@@ -294,8 +295,11 @@ fn part_of_a_folder_is_not_published_on_a_version_that_may_be_outdated() {
     let _serving = admin.start("serve");
     write(sandbox.path("folder/sh010/f"), "take 3");
     write(sandbox.path("job/sh020/f"), "frame");
-    assert!(admin.refused(2, "share job --name reel --path sh020").contains("restored"));
-    admin.ok("share folder --name reel --path sh010");
+    // As in a home of release 0.7.
+    fs::remove_file(admin.home.join("last-version-reel.json")).unwrap();
+    let refusal = admin.refused(2, "share job --name reel --path sh020 --without partner");
+    assert!(refusal.contains("`admin` holds"));
+    admin.ok("share folder --name reel --path sh010 --without partner");
     let cap = admin.ok("grant reel --to admin --reads 9");
     assert_eq!(admin.ok(&format!("cat {cap} f")), "take 2");
 }
@@ -353,7 +357,7 @@ fn later_work_is_kept_though_the_stores_disk_was_away_or_the_home_is_older_than_
         fs::remove_dir_all(&store).ok();
         fs::rename(&disk, &store).unwrap();
         write(sandbox.path("folder/f"), "first take");
-        admin.ok("share folder --name reel --allow-revert");
+        admin.ok("share folder --name reel --allow-revert --without admin --without peer");
         let _serving = [admin.start("serve"), peer.start("serve")];
         publish(&sandbox, "first take");
         admin.ok("prune reel --keep 1");

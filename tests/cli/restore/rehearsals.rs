@@ -119,7 +119,7 @@ fn a_store_that_has_stayed_behind_in_a_real_restore_keeps_its_later_work_until_i
     let _serving = [admin.start("serve"), partner.start("serve")];
     let list = || partner.ok("mirror list show");
     eventually("the later work is named", || list().contains("later work").then_some(()));
-    partner.ok(&format!("{SHOW} --allow-revert --delete-unseen --allow-unmirrored"));
+    partner.ok(&format!("{SHOW} --allow-revert --delete-unseen --without partner"));
     partner.run("prune show --keep 1");
     eventually("the way out is named", || list().contains(HOME_MARK).then_some(()));
 

@@ -35,10 +35,10 @@ fn a_folder_that_has_missed_a_restore_is_not_later_than_the_next_backup() {
     drop(serving);
     group.restore("", &[]);
     write(sandbox.path("reel/cut"), "final");
-    admin.ok(FIRST);
+    admin.ok(&format!("{FIRST} --without admin"));
     group.back_up();
     group.restore("", &[]);
-    assert_conflict(&admin, SECOND, "`1`, `cut`");
+    assert_conflict(&admin, SECOND, "`1`");
     admin.ok(FIRST);
 }
 
@@ -113,8 +113,10 @@ fn what_an_owner_that_the_backup_lacks_withdrew_or_excluded_stays_out() {
     group.restore(" --trust-all", &[]);
     assert_conflict(&admin, &format!("{FIRST} --allow-exposure"), "`bid`, `later`");
     shell(&sandbox, "rm reel/bid reel/later");
-    assert!(admin.refused(2, FIRST).contains("`budget` on purpose"));
-    assert_eq!(admin.json(&format!("{FIRST} --exclude budget --allow-exposure"))["files"], 3);
+    assert!(admin.refused(2, FIRST).contains("`admin` holds"));
+    let share = format!("{FIRST} --without admin --allow-shrink");
+    assert!(admin.refused(2, &share).contains("`budget` on purpose"));
+    assert_eq!(admin.json(&format!("{share} --exclude budget --allow-exposure"))["files"], 3);
 }
 
 #[test]
@@ -126,7 +128,7 @@ fn the_backups_version_does_not_keep_a_file_that_was_withdrawn_since() {
     admin.ok(FIRST);
     drop(serving);
     group.restore("", &[]);
-    let ran = admin.run(&format!("{SECOND} --allow-revert"));
+    let ran = admin.run(&format!("{SECOND} --allow-revert --without admin"));
     assert!(ran.code == 0 && ran.stderr.contains("deleted `bid`"), "{ran:?}");
 }
 
@@ -146,7 +148,7 @@ fn an_unrecorded_file_waits_for_the_owner_that_may_have_withdrawn_it() {
     }
     group.restore(" --trust-all", &[&partner]);
     let _serving = partner.start("serve");
-    let share = format!("{SECOND} --allow-exposure");
+    let share = format!("{SECOND} --allow-exposure --without admin");
     assert!(partner.refused(2, &share).contains("`admin` may have withdrawn `offer`"));
     shell(&sandbox, "rm copy/offer; echo edit > copy/cut");
     partner.ok(&share);
@@ -260,7 +262,7 @@ fn a_job_does_not_pass_over_a_version_that_only_a_mirror_has_seen() {
         group.restore(" --trust-all", &[&vault]);
         let _mirroring = vault.start("serve");
         write(sandbox.path("reel/cut"), "third");
-        let ran = admin.run(&format!("{FIRST} --path cut"));
+        let ran = admin.run(&format!("{FIRST} --path cut --without partner"));
         assert_eq!(ran.code, if has_partner_published { 2 } else { 0 }, "{ran:?}");
         assert_eq!(ran.stderr.contains("`vault` holds"), has_partner_published, "{ran:?}");
     }

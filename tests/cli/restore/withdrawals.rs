@@ -80,7 +80,8 @@ fn a_mirror_knows_what_a_lost_device_withdrew_after_the_backup() {
 
         group.restore(" --trust-all", &[&mirror]);
         let _serving = admin.start("serve");
-        admin.ok("share reel --name reel --allow-exposure");
+        let without = "--without lost --without mirror --without admin";
+        admin.ok(&format!("share reel --name reel --allow-exposure {without}"));
         let _mirroring = mirror.start("serve");
         assert_conflict(&admin, "share old --name reel --path bid", "`bid`");
         admin.ok("share old --name reel --path new");

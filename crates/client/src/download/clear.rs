@@ -90,7 +90,7 @@ impl Guard {
                 Claim::Written if look(at, name.as_ref())?.is_none() => return Ok(true),
                 Claim::Written => std::thread::sleep(CLEARINGS.1),
                 Claim::Found => return self.keep(at, name.as_ref(), path).map(|()| true),
-                Claim::Listed | Claim::None => break,
+                Claim::Listed | Claim::Unlabelled | Claim::None => break,
             }
         }
         Ok(false)
@@ -135,7 +135,7 @@ impl Guard {
             let claim = if let (Some((name, path)), Some(folder)) = (next.take(), &open) {
                 match self.see(folder, &name, self.place(&path))? {
                     None => Claim::Written,
-                    Some(seen) if seen.is_folder && seen.claim >= Claim::Found => {
+                    Some(seen) if seen.is_folder && seen.claim > Claim::None => {
                         open = enter(folder, &name)?;
                         let (waiting, least) = match &open {
                             Some(inner) => self.contents(inner, &path, for_real)?,
@@ -218,7 +218,14 @@ impl Guard {
             }
             Claim::Found => out.left.push(path),
             Claim::None if seen.is_held_open && for_real => self.still_open.lock().push(path),
-            Claim::Listed | Claim::None => {}
+            Claim::Unlabelled if for_real && !self.spares(&path)? => {
+                self.take_away(folder, name, &path, Claim::Unlabelled)?;
+                let kept = &mut self.changes.lock().kept;
+                if let Some(kept) = kept.iter_mut().rfind(|it| it.path == path.as_str()) {
+                    kept.may_be_another_shares = true;
+                }
+            }
+            Claim::Listed | Claim::Unlabelled | Claim::None => {}
         }
         Ok(seen.claim)
     }

@@ -127,7 +127,8 @@ impl Guard {
                 renamed => renamed?,
             }
             let above = &path.as_str()[..path.as_str().len() - path.name().len()];
-            let kept = Kept { path: path.as_str().into(), kept_as: format!("{above}{kept}") };
+            let (path, kept_as) = (path.as_str().into(), format!("{above}{kept}"));
+            let kept = Kept { path, kept_as, may_be_another_shares: false };
             self.changes.lock().kept.push(kept);
             break;
         }

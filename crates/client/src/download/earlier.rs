@@ -24,7 +24,7 @@ impl Capability {
     ) -> Result<Vec<(SharePath, Mark)>, Refusal> {
         let is_used = folder.read_dir().is_ok_and(|mut names| names.next().is_some());
         let Some(cache_dir) = self.cache_dir().filter(|_| is_used) else { return Ok(Vec::new()) };
-        let mut marks = Vec::new();
+        let (own, mut marks) = (self.status().await?.terms.scope, Vec::new());
         for id in DiskCache::capabilities(cache_dir) {
             let cache = DiskCache::new(cache_dir, id);
             let held = match self.status_of(id).await {
@@ -33,12 +33,21 @@ impl Capability {
                     return Err(refusal);
                 }
                 // A restored group knows no earlier capability.
-                Err(_) => {
-                    cache.label().filter(|it| (it.0, it.1) == (share, origin.group)).map(|it| it.2)
-                }
+                Err(_) => match cache.label() {
+                    Some(label) => ((label.0, label.1) == (share, origin.group)).then_some(label.2),
+                    // Release 0.6 noted neither the share nor the scope.
+                    None => {
+                        for held in [&Scope::everything(), &own] {
+                            let found = listed(&cache, held, asked, folder).await;
+                            marks.extend(found.map(|(path, mark)| (path, mark.unlabelled())));
+                        }
+                        None
+                    }
+                },
             };
             if let Some(held) = held {
-                marks.extend(listed(&cache, &held, asked, folder).await);
+                let found = listed(&cache, &held, asked, folder).await;
+                marks.extend(found.map(|(path, mark)| (path, mark.listed())));
             }
         }
         Ok(marks)
@@ -50,7 +59,7 @@ async fn listed(
     held: &Scope,
     asked: &Scope,
     top: &Path,
-) -> Vec<(SharePath, Mark)> {
+) -> std::vec::IntoIter<(SharePath, Mark)> {
     let mut seen = BTreeSet::from([SharePath::root()]);
     for scope in [held, asked] {
         seen.extend(
@@ -78,8 +87,8 @@ async fn listed(
             if kind.is_folder() && seen.insert(path.clone()) {
                 waiting.push((path.clone(), 0));
             }
-            marks.push((path, Mark::of(&kind).listed()));
+            marks.push((path, Mark::of(&kind)));
         }
     }
-    marks
+    marks.into_iter()
 }

@@ -294,7 +294,7 @@ impl Guard {
         let identity = Identity::within(folder, handle)?;
         let claim = match self.record.lock().claim(place, content, identity) {
             Claim::Listed | Claim::Found if self.rules.adopts => Claim::Written,
-            Claim::Listed => Claim::None,
+            Claim::Listed | Claim::Unlabelled if !self.rules.adopts => Claim::None,
             claim => claim,
         };
         let (mark, mut written) = (content.written(identity), self.written.lock());

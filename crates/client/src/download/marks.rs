@@ -38,6 +38,8 @@ pub(super) struct Identity(Option<(u64, u128)>);
 pub(super) enum Claim {
     /// It is the user's.
     None,
+    /// A cached listing has it under that name, and nothing says which share that listing is of.
+    Unlabelled,
     /// A cached listing, or the record of another copy, has it under that name.
     Listed,
     /// It has been equal to the share's, but the user may have made it.
@@ -87,6 +89,10 @@ impl Mark {
         self.with(b"listed")
     }
 
+    pub fn unlabelled(self) -> Self {
+        self.with(b"unlabelled")
+    }
+
     pub fn content(self) -> [u8; CONTENT_BYTES] {
         std::array::from_fn(|at| self.0[at])
     }
@@ -102,6 +108,8 @@ impl Mark {
             Claim::Written
         } else if self == content.listed() {
             Claim::Listed
+        } else if self == content.unlabelled() {
+            Claim::Unlabelled
         } else {
             Claim::Found
         }

@@ -43,6 +43,9 @@ pub struct Changes {
 pub struct Kept {
     pub path: String,
     pub kept_as: String,
+    /// It was only renamed because nothing says which share it came from.
+    #[serde(skip)]
+    pub may_be_another_shares: bool,
 }
 
 /// How far a download has come.

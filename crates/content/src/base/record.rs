@@ -44,6 +44,8 @@ pub struct Record {
     was_empty: bool,
     /// It has a record only if the last change could not be written in the folder.
     spare: Option<PathBuf>,
+    /// See [`Self::restored_from`].
+    ancestors: Vec<(GroupId, u64)>,
 }
 
 /// What a change does with the record's other paths.
@@ -79,7 +81,13 @@ impl Record {
     /// The record in `folder` for the share of this name. It need not exist yet.
     pub fn in_folder(folder: &Path, share: &Name, group: GroupId) -> Self {
         let (folder, share) = (folder.into(), share.clone());
-        Self { folder, share, group, number: 0, earlier: None, was_empty: false, spare: None }
+        let (earlier, ancestors) = (None, Vec::new());
+        Self { folder, share, group, number: 0, earlier, was_empty: false, spare: None, ancestors }
+    }
+
+    /// The same, for a share that has been in these groups, up to these versions. Rows of those stay sure.
+    pub(crate) fn restored_from(self, ancestors: Vec<(GroupId, u64)>) -> Self {
+        Self { ancestors, ..self }
     }
 
     /// The same, before anything is fetched. If the folder is empty now, whatever else it comes to
@@ -301,10 +309,15 @@ impl Record {
     fn rows_in(&self, store: &Store, scope: &Scope) -> io::Result<(Head, Rows)> {
         let mut rows = store.rows(scope)?;
         if store.head.group != Some(self.group) {
-            let sure = rows
-                .iter_mut()
-                .filter(|(_, row)| matches!(row.standing, Standing::Sure | Standing::Fetched));
-            sure.for_each(|(_, row)| row.standing = Standing::Unsure);
+            let ancestor = self.ancestors.iter().find(|it| Some(it.0) == store.head.group);
+            let known = 1..=ancestor.map_or(0, |it| it.1);
+            for (_, row) in &mut rows {
+                if matches!(row.standing, Standing::Sure | Standing::Fetched)
+                    && !known.contains(&row.seen_in)
+                {
+                    row.standing = Standing::Unsure;
+                }
+            }
         }
         Ok((store.head.clone(), rows))
     }

@@ -133,6 +133,9 @@ impl Show {
         let (folder, paths) = words.split_once(' ').unwrap_or((words, "."));
         let Ledger { group, newest, number, resumed, publisher, is_restored, .. } = self.ledger;
         let allowed = std::mem::take(&mut self.allowed);
+        let library = &self.libraries[owner];
+        let has_newest = newest.is_some_and(|it| library.catalog(SHARE, it.root).is_ok());
+        let homes_newest = library.newest(SHARE).unwrap().filter(|_| has_newest).map(|it| it.root);
         let read = |listed: Option<Listed>| {
             let publishing = Some(Publishing {
                 group: GroupId([group; 16]),
@@ -140,6 +143,7 @@ impl Show {
                 resumed,
                 is_by_another: publisher != owner,
                 is_restored,
+                homes_newest,
                 numbered: self.ledger.numbered.clone(),
                 by_others: Default::default(),
                 allowed,
@@ -337,7 +341,9 @@ fn after_a_restore_later_work_is_published_again_or_refused_but_never_dropped() 
     show.restore(backup.clone());
     assert_eq!(show.work(ANN, "main", "more=3").unwrap(), "more=3 new=2 plate=2");
 
-    assert_eq!(show.share(ANN, "old").unwrap_err(), "cut plate");
+    // The backup has all that this copy has seen, so it is only behind.
+    show.share(ANN, "old").unwrap();
+    assert_eq!(show.files(), "more=3 new=2 plate=2");
 
     // With a job's work in the share, the folder no longer stands for all of a version.
     let backup = show.ledger.clone();
@@ -799,6 +805,19 @@ fn after_a_restore_by_release_0_6_no_folder_counts_as_later_by_its_number() {
     show.restore(show.ledger.clone());
     show.ledger.ancestors.clear();
     assert_eq!(show.share(BOB, "other").unwrap_err(), "cut plate");
+}
+
+#[test]
+fn in_a_group_that_release_0_6_restored_only_the_homes_last_version_is_later() {
+    let mut show = Show::of("cut=1 plate=1");
+    let backup = show.ledger.clone();
+    show.work(ANN, "main", "plate=2").unwrap();
+    show.copy("main", "old");
+    show.work(ANN, "main", "cut=3").unwrap();
+    show.restore(backup);
+    show.ledger.ancestors.clear();
+    assert_eq!(show.share(ANN, "old").unwrap_err(), "plate");
+    assert_eq!(show.work(ANN, "main", "new=4").unwrap(), "cut=3 new=4 plate=2");
 }
 
 #[test]

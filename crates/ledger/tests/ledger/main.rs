@@ -39,6 +39,7 @@ mod runs;
 mod seals;
 mod state;
 mod sweeps;
+mod taking_up;
 mod teams;
 mod trail;
 mod versions;

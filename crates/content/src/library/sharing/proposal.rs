@@ -54,6 +54,8 @@ pub struct Publishing {
     pub is_restored: bool,
     /// The groups that the share was restored from, oldest first, each with its backup's number.
     pub ancestors: Vec<(GroupId, u64)>,
+    /// If it `is_restored` and the home has the backup's version, the last version that the home has had.
+    pub homes_newest: Option<Hash>,
     /// If it `is_restored`, the trace of each file that a lost version withdrew, with that version's number.
     pub withdrawn_since_backup: HashMap<u64, u64>,
     /// For the record: the share's `--exclude` patterns, and [`super::FoldersRules::text_hash`]. `None` if the

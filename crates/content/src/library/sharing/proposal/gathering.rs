@@ -25,11 +25,14 @@ impl<'a> Comparison<'a> {
         newest: Option<Hash>,
     ) -> Result<Self, LibraryError> {
         let record = run.share_dir.record_of(&run.folder, publishing.group);
+        let record = record.restored_from(publishing.ancestors.clone());
         if let Some(&(backed_up, _)) =
             publishing.ancestors.last().filter(|_| publishing.is_restored)
         {
+            // A rehearsal's versions are in no real home.
             record.return_to_ancestor(backed_up, |it| {
-                restored::folders_version(it, publishing).is_some()
+                let later = restored::folders_version(it, publishing);
+                it.group == Some(backed_up) || later.is_some_and(|it| run.version(it.0).is_some())
             });
         }
         let (is_whole, everything) = (only.covers(&SharePath::root()), Scope::everything());

@@ -1,5 +1,6 @@
 //! What the first publication in a restored group makes of the versions that the backup lacks.
 
+use countdown_model::lineage::descends;
 use countdown_model::{Hash, Scope, SharePath};
 
 use super::{Comparison, Publishing};
@@ -11,13 +12,16 @@ use crate::tree::Node;
 
 /// The root and number of the version that the record equals, if that is the backup's newest or was built on it.
 /// Numbers compare only within one group, so the record's history must pass through the group that was backed up.
-/// A restore by release 0.6 did not record that group.
+/// A restore by release 0.6 did not record that group, so there the home must have gone from one version to the other.
 pub(super) fn folders_version(head: &Head, publishing: &Publishing) -> Option<(Hash, u64)> {
     let group = head.group.filter(|it| publishing.is_restored && *it != publishing.group)?;
-    let own = (group, head.equals?.1);
-    let backup = publishing.ancestors.last()?;
-    let mut history = head.shared.iter().flat_map(|it| &it.history).chain([&own]);
-    head.equals.filter(|_| history.any(|it| it.0 == backup.0 && it.1 >= backup.1))
+    let (root, number) = head.equals?;
+    let earlier = head.shared.iter().flat_map(|it| it.history.iter().copied());
+    let is_built_on_it = match publishing.ancestors.is_empty() {
+        true => publishing.homes_newest == Some(root) && number >= publishing.number,
+        false => descends(&Vec::from_iter(earlier.chain([(group, number)])), &publishing.ancestors),
+    };
+    head.equals.filter(|_| is_built_on_it)
 }
 
 impl Comparison<'_> {
