@@ -88,7 +88,7 @@ impl<'a> Builder<'a> {
         rows.sort_by(|(one, _), (other, _)| one.name.cmp(&other.name));
         let (rows, held): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let folder = Folder::keyed(&self.secret, path, modified, rows)
-            .as_it_was(|old| earlier.is_some_and(|earlier| earlier.has_folder(path, old)));
+            .unindexed_if(|old| earlier.is_some_and(|earlier| earlier.has_folder(path, old)));
         let earlier = earlier.and_then(|earlier| earlier.folder(path).ok()?);
         Ok((folder.reference(), self.writer.add(&folder, &held, earlier)?))
     }
