@@ -12,7 +12,7 @@ from writers import RECEIVERS_FOLDER
 CACHE = judge.CACHES[0]
 CONTENT = b"a plate"
 FRAME, TAKES = "round/job/frame", ["1021:1", "1021:2", "1123100:3"]
-TAKEN_BACK = {"other/job/frame": "0:0"}
+UNCOMMITTED = {"other/job/frame": "0:0"}
 CONTENTS = {None: CONTENT} | {root: root.encode() for root in ["old", "first", "last", "late"]}
 
 
@@ -92,8 +92,8 @@ def sight(start: int, files: dict[str, str], is_current: bool = True, path: str 
     return line("sight", start, place="a version", path=path, files=files, is_current=is_current)
 
 
-def sight_of_taken_back(start: int, place: str = RECEIVERS_FOLDER) -> dict:
-    return sight(start, TAKEN_BACK, path="other") | {"place": place}
+def flood(before: int, after: int) -> dict:
+    return line("flood", cap="writer", names=1200, before=before, after=after)
 
 
 def write_revoke(outstanding: int, names: list[str]) -> dict:
@@ -119,10 +119,9 @@ SOUND = [
     *put(6, 5, take=2),
     sight(8, {FRAME: TAKES[2]}),
     line("ask_to_revoke_writes", 59, cap="writer"),
-    write_revoke(1, []),
+    write_revoke(1, [FRAME]),
     line("write_issue", cap="undone", path="other/job", writes=1),
-    line("send", cap="undone", files=TAKEN_BACK),
-    sight_of_taken_back(59),
+    line("send", cap="undone", files=UNCOMMITTED),
     write_revoke(0, []) | {"cap": "undone"},
     *put(61, 4),
     *put(15 * SECOND, 6),
@@ -287,11 +286,21 @@ SPOILED = [
     (write_judge.versions_add_up, [versions((1, 1021), (2, 1021 + 2**20))]),
     (write_judge.write_counts_hold, [sight(1, {"round/job": "folder"}), write_tree(5)]),
     (write_judge.write_counts_hold, [write_tree(3)]),
-    (write_judge.write_leaks_are_bounded, [write_revoke(0, [])]),
+    (write_judge.write_leaks_are_bounded, [flood(200, 2)]),
     (write_judge.write_leaks_are_bounded, [write_revoke(65, [FRAME])]),
-    (write_judge.write_leaks_are_bounded, [sight_of_taken_back(60)]),
-    (write_judge.write_leaks_are_bounded, [sight_of_taken_back(59, "a version")]),
-    (write_judge.write_leaks_are_bounded, [line("put", files=TAKEN_BACK, code=0)]),
+    (write_judge.nothing_is_committed_after_a_receipt, [write_revoke(1, [])]),
+    (
+        write_judge.nothing_is_committed_after_a_receipt,
+        [sight(59, UNCOMMITTED, path="other") | {"place": RECEIVERS_FOLDER}],
+    ),
+    (write_judge.nothing_is_committed_after_a_receipt, [line("put", files=UNCOMMITTED, code=0)]),
+    (
+        write_judge.deliveries_are_whole,
+        [
+            line("send", 9, files={FRAME: "1021:4", f"{FRAME}2": "0:0"}),
+            sight(10, {FRAME: "1021:4"}),
+        ],
+    ),
     (write_judge.nothing_is_confirmed_without_majority, put(25, 0)),
     (write_judge.mirrors_have_what_was_waited_for, [line("waited", node="mirror", lacks=[FRAME])]),
     (write_judge.write_refusals_are_true, put(15 * SECOND, 2)),
@@ -299,7 +308,7 @@ SPOILED = [
     (write_judge.write_refusals_are_true, [write_tree(3)]),
     (write_judge.write_refusals_are_true, put(50 * SECOND, 6)),
     (write_judge.write_refusals_are_true, put(15 * SECOND, 6, told="disk is full")),
-    (write_judge.writers_were_at_work, [line("flood", cap="writer", names=1200)]),
+    (write_judge.writers_were_at_work, [flood(1200, 0)]),
 ]
 
 

@@ -5,9 +5,9 @@ import time
 
 from cluster import Node, until
 from faults import Round, ips, kind
-from writers import AMPLE_DISK, GRAIN, LONG_SIZE, SHARE, Job, Way, digest, names_in
+from writers import AMPLE_DISK, GRAIN, LONG_SIZE, SHARE, Job, Way, digest, staged_for
 
-# Empty files and folders cost one unit each, so their names count a writer's operations exactly.
+# Empty files cost one unit each, so their staged names count a writer's operations exactly.
 FLOOD = 1200
 # A writer that has come this far may have a reserve, and has most of its flood still to send.
 UNDER_WAY = 200
@@ -103,27 +103,27 @@ class WriteRound(Round):
     def put_and_wait(self, job: Job, frames: dict[str, bytes | None]) -> None:
         until("`put --wait`", lambda: self.load.writers.put(job, frames, "--wait") == 0)
 
-    def start_flood(self, content: bytes | None) -> Job:
-        writers = self.load.writers
-        job = writers.grant(10**6)
-        put = writers.start(writers.put, job, dict.fromkeys(map(str, range(FLOOD)), content))
-        while not put.done() and len(names_in(writers.top, job.path)) < UNDER_WAY:
-            time.sleep(0.002)
-        self.cluster.note("flood", cap=job.cap, names=FLOOD)
-        return job
-
     @kind
     def fast_writers_are_revoked(self) -> None:
         """The receiver sleeps through each revocation with units in hand, and may wake cut off."""
         writers = self.load.writers
-        for content, is_cut_off in [(b"", False), (None, True)]:
-            job = self.start_flood(content)
+        for is_cut_off in [False, True]:
+            job = writers.grant(10**6)
+            put = writers.start(writers.put, job, dict.fromkeys(map(str, range(FLOOD)), b""))
+            while not put.done() and len(staged_for(writers.top, job.path, job.cap)) < UNDER_WAY:
+                time.sleep(0.002)
             writers.receiver.pause()
             if is_cut_off:
                 self.cluster.cut(([writers.receiver.ip], ips(self.cluster.grantors + self.peers)))
             writers.revoke(job)
+            before, seen = staged_for(writers.top, job.path, job.cap), set()
             writers.receiver.start()
-            time.sleep(1)
+            # They are deleted once the receiver learns of the revocation.
+            for _ in range(100):
+                seen |= staged_for(writers.top, job.path, job.cap)
+                time.sleep(0.01)
+            counts = {"before": len(before), "after": len(seen - before)}
+            self.cluster.note("flood", cap=job.cap, names=FLOOD, **counts)
             writers.look_at_disks(writers.round)
             self.cluster.heal()
 

@@ -3,11 +3,10 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
-from math import inf
 
 from judge import WINDOW, Record
 from reason_judge import RECOVERY, Causes
-from writers import EXHAUSTED, FOLDER, GRAIN, KILLED, RECEIVERS_FOLDER, REVOKED, UNAVAILABLE
+from writers import A_VERSION, EXHAUSTED, FOLDER, GRAIN, KILLED, REVOKED, UNAVAILABLE
 
 MIB = 1 << 20
 RECEIVER = 0
@@ -32,19 +31,10 @@ def cost(content: str) -> int:
 
 
 def leaks(record: Record) -> Iterator[tuple[dict, int]]:
-    """Each receipt, with the number of names that were made after it.
-
-    A name that the folder lacked at the receipt was made later, unless the receiver had taken it
-    back: then only earlier looks at the folder met it, and no version, mirror or exit 0 ever did.
-    """
-    found, last_seen = landed(record), defaultdict(int)
-    for line in record.lines["sight"] + confirmed(record):
-        at = line["start"] if line.get("place") == RECEIVERS_FOLDER else inf
-        for name in line["files"]:
-            last_seen[name] = max(last_seen[name], at)
+    """Each receipt, with the number of files that a flood staged after it."""
+    floods = {it["cap"]: it["after"] for it in record.lines["flood"]}
     for line in record.lines["write_revoke"]:
-        names = {name for name, _ in found[line["cap"]] if name.count("/") > 1}
-        yield line, sum(last_seen[name] >= line["at"] for name in names - set(line["names"]))
+        yield line, floods.get(line["cap"], 0)
 
 
 def confirmed_files_stay(record: Record) -> Iterator[str]:
@@ -76,6 +66,25 @@ def only_whole_files_show(record: Record) -> Iterator[str]:
             yield f"{sight['place']} had {content} at {name}, which nobody sent"
 
 
+def deliveries_are_whole(record: Record) -> Iterator[str]:
+    """A version that has one file of a put has each other one too, or that of a later put."""
+    first_put, contents = {}, defaultdict(list)
+    for put in record.lines["send"]:
+        for name, content in put["files"].items():
+            contents[name].append((put["at"], content))
+            # Only bytes tell one put from another.
+            if content != FOLDER and not content.startswith("0:"):
+                first_put.setdefault((name, content), put)
+    for sight in record.lines["sight"]:
+        if sight["place"] == A_VERSION and sight["is_current"]:
+            puts = {id(it): it for file in sight["files"].items() if (it := first_put.get(file))}
+            for put in puts.values():
+                for name in put["files"]:
+                    since = (content for at, content in contents[name] if at >= put["at"])
+                    if sight["files"].get(name) not in since:
+                        yield f"a version had part of a put, but not its {name}"
+
+
 def versions_add_up(record: Record) -> Iterator[str]:
     """Looks meet only some versions, but `versions` has the totals of many. No writer deletes."""
     for line in record.lines["write_versions"]:
@@ -101,7 +110,16 @@ def write_leaks_are_bounded(record: Record) -> Iterator[str]:
     """Promise 2."""
     for line, names in leaks(record):
         if not names <= line["outstanding"] <= WINDOW:
-            yield f"{line['cap']} made {names} names after a receipt for {line['outstanding']}"
+            yield f"{line['cap']} staged {names} files after a receipt for {line['outstanding']}"
+
+
+def nothing_is_committed_after_a_receipt(record: Record) -> Iterator[str]:
+    """A file that ever has its name was committed, and so was staged or named at the receipt."""
+    found = landed(record)
+    for line in record.lines["write_revoke"]:
+        names = {name for name, _ in found[line["cap"]] if name.count("/") > 1}
+        for name in names - set(line["names"]):
+            yield f"{line['cap']} made {name} after its receipt"
 
 
 def nothing_is_confirmed_without_majority(record: Record) -> Iterator[str]:
@@ -144,6 +162,6 @@ def writers_were_at_work(record: Record) -> Iterator[str]:
     """The other checks show nothing unless files arrived, and some flood was cut short."""
     if record.lines["write_issue"] and not confirmed(record):
         yield "no put was confirmed"
-    found, floods = landed(record), record.lines["flood"]
-    if floods and not any(WINDOW < len(found[it["cap"]]) < it["names"] for it in floods):
+    floods = record.lines["flood"]
+    if floods and not any(WINDOW < it["before"] < it["names"] for it in floods):
         yield "no revocation came in the middle of a flood"

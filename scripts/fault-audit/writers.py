@@ -21,7 +21,8 @@ SHARE, TEAM = "frames", "farm"
 GRAIN = 1021
 SHORT_SIZES, LONG_SIZE = [0, GRAIN, 4 * GRAIN, 30 * GRAIN], 1100 * GRAIN
 FOLDER = "folder"
-RECEIVERS_FOLDER = "the folder"
+RECEIVERS_FOLDER, A_VERSION = "the folder", "a version"
+STAGED = ".countdown-staged-"
 AMPLE_DISK = 4 << 30
 REST_S = 0.3
 KILLED, NO_SUCH_PATH, REVOKED, EXHAUSTED, UNAVAILABLE = -9, 3, 4, 5, 6
@@ -37,8 +38,15 @@ def names_in(top: Path, path: str) -> set[str]:
     for parent, folders, files in os.walk(top / path):
         folders[:] = [it for it in folders if it != ".countdown"]
         above = Path(parent).relative_to(top)
-        names |= {str(above / name) for name in folders + files}
+        names |= {str(above / it) for it in folders + files if not it.startswith(".countdown-")}
     return names
+
+
+def staged_for(top: Path, path: str, cap: str = "") -> set[str]:
+    """The names of the files that wait for a commit in the folder `path`, or on the way to it."""
+    folders = [Path(path), *Path(path).parents]
+    hidden = (it.name for folder in folders for it in (top / folder).glob(f"{STAGED}*{cap}"))
+    return {it.removeprefix(STAGED).rsplit("-", 2)[0] for it in hidden}
 
 
 class Way(Enum):
@@ -210,17 +218,18 @@ class Writers:
         self.cluster.note("get", start=start, code=code, told=told)
         if code == NO_SUCH_PATH:
             shutil.rmtree(copy, ignore_errors=True)
-        self.look("a version", copy, path, start, is_current=code in (0, NO_SUCH_PATH))
+        self.look(A_VERSION, copy, path, start, is_current=code in (0, NO_SUCH_PATH))
         return code == 0
 
     def list_versions(self) -> None:
         self.cluster.note("write_versions", versions=self.receiver.must("versions", SHARE))
 
     def revoke(self, job: Job) -> None:
-        """Records the receipt, and the names that the job has made by then."""
+        """Records the receipt, and the names that the job has made or staged by then."""
         self.cluster.note("ask_to_revoke_writes", cap=job.cap)
         outstanding = self.receiver.must("revoke", job.cap)["outstanding"]
-        names = sorted(names_in(self.top, job.path))
+        staged = {f"{job.path}/{it}" for it in staged_for(self.top, job.path)}
+        names = sorted(staged | names_in(self.top, job.path))
         self.cluster.note("write_revoke", cap=job.cap, outstanding=outstanding, names=names)
 
     def revoke_soon(self) -> None:
@@ -235,8 +244,7 @@ class Writers:
 
     def finish(self) -> None:
         """Looks at all that was ever delivered, and records the group's own figures."""
-        staged = ".countdown/.received/*/staged/*/*"
-        until("the staging to be emptied", lambda: not any(self.top.glob(staged)))
+        until("the staged files to be deleted", lambda: not any(self.top.rglob(f"{STAGED}*")))
         self.await_mirrors()
         self.look_at_disks("", are_mirrors_current=True)
         until("a copy of all frames", lambda: self.look_at_version(""))

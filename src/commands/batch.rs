@@ -57,7 +57,7 @@ impl Batch {
         tokio::select! {
             delivered = outbox.deliver(&files, &self.manner) => {
                 let delivered = delivered?;
-                context.out.result(&delivered, describe(delivered))
+                context.out.result(&delivered, describe(&delivered))
             }
             _ = lines.recv() => bail!("the delivery was given up, as its program has ended"),
         }

@@ -41,7 +41,7 @@ impl Outbox {
         let cap = client.resolve(cap).await?;
         let scope = client.writable(cap).await?;
         if !to.is_root() && (scope.covers(&to) || !scope.reveals(&to)) {
-            require_writable(&to, &scope)?;
+            require_writable(&(&to).into(), &scope)?;
         }
         match client.show(cap).await?.state {
             // An id can come through a pipe just before its confirmation.

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use countdown_client::{Client, Delivered};
-use countdown_model::delivery::Replace;
-use countdown_model::{CapId, Hash, Refusal, SharePath};
+use countdown_model::delivery::{Replace, Spelled};
+use countdown_model::{CapId, Hash, Refusal};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
@@ -42,7 +42,7 @@ pub(super) struct Manner {
 impl Manner {
     pub fn options(&self) -> countdown_client::Put<'_> {
         let replace = if self.replace { Replace::Any } else { Replace::Own };
-        countdown_client::Put { replace, waits_for_mirrors: self.wait, progress: None }
+        countdown_client::Put { replace, waits_for_mirrors: self.wait, ..Default::default() }
     }
 
     /// These options as they are typed, each after a space.
@@ -58,11 +58,11 @@ impl Put {
         let cap = client.resolve(&self.cap).await?;
         let options = countdown_client::Put { replace, ..self.manner.options() };
         let delivered = send(&client, cap, (&self.local, &to), options, context.out).await?;
-        context.out.result(&delivered, describe(delivered))
+        context.out.result(&delivered, describe(&delivered))
     }
 
-    fn target(&self) -> Result<SharePath, Refusal> {
-        let Some(path) = &self.path else { return Ok(SharePath::root()) };
+    fn target(&self) -> Result<Spelled, Refusal> {
+        let Some(path) = &self.path else { return Ok(Spelled::default()) };
         require_a_name(path)?;
         let name = self.local.file_name().filter(|_| path.ends_with('/') && self.local.is_file());
         let Some(name) = name else { return path.parse() };
@@ -86,7 +86,7 @@ impl Put {
 pub(super) async fn send(
     client: &Client,
     cap: CapId,
-    (local, to): (&Path, &SharePath),
+    (local, to): (&Path, impl Into<Spelled>),
     options: countdown_client::Put<'_>,
     out: Output,
 ) -> Result<Delivered, Refusal> {
@@ -96,7 +96,7 @@ pub(super) async fn send(
     client.put(cap, local, to, options).await
 }
 
-pub(super) fn describe(Delivered { files, bytes, unchanged }: Delivered) -> String {
+pub(super) fn describe(&Delivered { files, bytes, unchanged, .. }: &Delivered) -> String {
     let all = format!("put {}, {}", counted(files, "file"), HumanBytes(bytes));
     if unchanged == 0 { all } else { format!("{all} ({} already there)", number(unchanged)) }
 }

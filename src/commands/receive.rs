@@ -3,14 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use countdown_content::RECORD_FOLDER;
 use countdown_mirror::is_a_mirrors_own;
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
 use super::inspect::brief;
 use super::scope::not_an_owner;
-use super::share::{PublishingTurn, settle_for_lost_receivers, shared_folders};
+use super::share::{PublishingTurn, settle_deliveries, shared_folders};
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::reach;
@@ -58,7 +57,7 @@ impl Receive {
             None => scope,
         };
         countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
-        settle_for_lost_receivers(context, &client, (name, &folder), false).await?;
+        settle_deliveries(context, &client, (name, &folder), false).await?;
         drop(turn);
         if before.is_some_and(|it| it == all && scope != all) {
             context
@@ -82,7 +81,9 @@ impl Receive {
     fn folder(&self, context: &Context, client: &countdown_client::Client) -> Result<PathBuf> {
         let (home, name) = (&context.home, &self.share);
         let earlier = countdown_receiver::areas(client, home)?.remove(name).map(|area| area.top);
+        let (library, group) = (context.library()?, client.group().roster().group);
         let mut shared = shared_folders(home, name);
+        shared.retain(|folder| library.has_record(name, folder, group));
         let only = if shared.len() == 1 { shared.pop_first() } else { None };
         let Some(folder) = self.folder.clone().or(earlier).or(only) else {
             let why = format!("cannot tell which folder of this device has `{name}`; add --folder");
@@ -90,9 +91,9 @@ impl Receive {
         };
         let why = if is_a_mirrors_own(home, &folder) {
             "is a mirror's own, and changes with its share; name a folder that you have shared"
-        } else if !folder.join(RECORD_FOLDER).join(name.as_str()).exists() {
-            "has no record of that share; check that its disk is mounted and that you can write in its top \
-             folder, and share it first; if it has moved, add --folder"
+        } else if !library.has_record(name, &folder, group) {
+            "has no record of that share; check that its disk is mounted, and share it first; if it has \
+             moved, add --folder"
         } else {
             return Ok(std::path::absolute(folder)?);
         };

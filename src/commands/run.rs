@@ -110,7 +110,7 @@ impl Run {
         let (files, manner) = (Files::beneath(output.folder()), Manner::default());
         tokio::select! {
             delivered = output.deliver(&files, &manner) => {
-                context.out.note(describe(delivered?));
+                context.out.note(describe(&delivered?));
                 Ok(0)
             }
             Some(signal) = signals.stop() => Ok(code_of(signal)),

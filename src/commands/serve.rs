@@ -98,7 +98,6 @@ impl Serve {
         };
         let refills = OwnThread::start("refills")?;
         let start = async {
-            countdown_receiver::revoke_announcements(&client, &context.home).await;
             Farewell::deliver_from(&context.home, &group).await;
             Peer::start_on(config, refills.handle()).await
         };

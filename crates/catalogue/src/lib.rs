@@ -5,6 +5,7 @@
 
 pub mod ancestors;
 pub mod audit;
+pub mod authors;
 pub mod consents;
 pub mod copies;
 pub mod devices;

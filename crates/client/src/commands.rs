@@ -10,7 +10,7 @@ use countdown_model::following::NEWEST;
 use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
 use countdown_model::mirror::{CopyReport, Finding};
 use countdown_model::query::Reach;
-use countdown_model::writing::Rights;
+use countdown_model::writing::{Commit, Delivery, Rights};
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
@@ -94,21 +94,12 @@ impl Client {
 
     /// Like [`Self::publish_on`], also for a device that lacks some of the version's files.
     pub async fn announce(&self, announcement: Announcement) -> Result<ShareId, Refusal> {
-        self.announce_as(None, announcement).await
-    }
-
-    /// Like [`Self::announce`]. If it has a `name`, [`Self::revoke_request`] stops a copy that is yet to arrive.
-    pub async fn announce_as(
-        &self,
-        name: Option<RequestName>,
-        announcement: Announcement,
-    ) -> Result<ShareId, Refusal> {
         let Announcement { share, basis, version, excludes, has_only_part, replaced } =
             announcement;
         let (basis, excludes) = (basis.into(), excludes.into());
         let replaced = replaced.into_iter().take(TRACES_PER_CALL).collect();
         self.publishing(
-            name,
+            None,
             Command::PublishChanges { share, basis, version, excludes, has_only_part, replaced },
         )
         .await
@@ -122,6 +113,21 @@ impl Client {
         has_only_part: bool,
     ) -> Result<(), Refusal> {
         self.plain(Command::TakeUp { share, later: later.into(), has_only_part }).await
+    }
+
+    /// Like [`Self::announce`], for a receiver. [`Self::revoke_request`] of `name` stops a copy that is yet to arrive.
+    pub async fn commit(
+        &self,
+        name: RequestName,
+        announcement: Announcement,
+        deliveries: Vec<Delivery>,
+    ) -> Result<ShareId, Refusal> {
+        let Announcement { share, basis, version, excludes, has_only_part, mut replaced } =
+            announcement;
+        replaced.truncate(TRACES_PER_CALL);
+        let commit =
+            Commit { share, basis, version, excludes, has_only_part, replaced, deliveries };
+        self.publishing(Some(name), Command::Commit(commit.into())).await
     }
 
     /// Gives the group traces of withdrawn files, each with the number of the version that withdrew it.

@@ -87,7 +87,7 @@ pub use options::{Exchange, Observer, Options};
 pub use pages::{FileOrPage, FolderPage, PageCursor, Reached};
 pub use pipeline::{BlockReader, Evicted, Loan, OpenFile, count_with_parts};
 pub use portal::LinkSecret;
-pub use put::{Delivered, Put};
+pub use put::{Change, Delivered, Put};
 pub use raw::RawPeer;
 pub use requests::has_requests;
 pub use status::LeafStatus;

@@ -56,6 +56,7 @@ mod verified_tree;
 mod verify;
 
 pub use absence::{Absence, granted_folder_above, verify_absence};
+pub use base::identity as folder_identity;
 pub use base::{
     Allowed, Change, Deletions, LastRecord, LastShared, LaterWork, Merge, RECORD_FOLDER, Record,
     RecordDir, take_folders_turn,
@@ -67,9 +68,9 @@ pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
     Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, Hold, LeftOut,
-    Library, LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress,
-    Proposal, Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey,
-    Unshareable, Watched, Whence, Withheld, Withhold, Written, has_stores, mark_of_path,
+    Library, LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Overlaid, Overlay, Pass,
+    Problem, Progress, Proposal, Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings,
+    Survey, Unshareable, Watched, Whence, Withheld, Withhold, Written, has_stores, mark_of_path,
     object_path, originals_in,
 };
 pub use listing::{Listing, Proven};

@@ -50,6 +50,9 @@ impl Ledger {
     /// Whether `command` must wait until its share has closed.
     pub(crate) fn waits_for_closing(&self, command: &Command) -> bool {
         use Command::*;
+        if let Commit(commit) = command {
+            return self.shares.named(&commit.share).is_ok_and(|share| self.is_closing(share));
+        }
         let (Publish { share, .. }
         | PublishOn { share, .. }
         | PublishPart { share, .. }

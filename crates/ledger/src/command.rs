@@ -8,7 +8,6 @@ use countdown_model::writing::{Rights, require_kind};
 use countdown_tables::DeviceRef;
 
 use crate::call::{Call, Effects, unfinished};
-use crate::replacements::require_few_traces;
 use crate::requests::is_revocable;
 use crate::rights::stranger;
 use crate::state::Ledger;
@@ -141,15 +140,14 @@ impl Ledger {
                 excludes,
                 has_only_part,
                 replaced,
-            } => {
-                require_few_traces(replaced)?;
-                let untraced = self.shares.named(share).map_or(0, |it| self.last_untraced(it));
-                let done = self.publish_on(call, share, basis, *version, excludes)?;
-                let share = self.shares.named(share)?;
-                self.published_in_part.extend(has_only_part.then_some(share));
-                self.note_replaced(call.by, share, replaced, untraced);
-                Ok(done)
-            }
+            } => self.publish_changes(
+                call,
+                share,
+                basis,
+                (*version, *has_only_part),
+                excludes,
+                replaced,
+            ),
             Command::TakeUp { share, later, has_only_part } => {
                 self.take_up(call, share, later, *has_only_part)
             }
@@ -178,6 +176,7 @@ impl Ledger {
                     None => self.grant_held(call, share, *root, issue),
                 }
             }
+            Command::Commit(commit) => self.commit(call, commit),
             Command::Receive { share, scope } => self.receive(call, share, scope.as_ref()),
             Command::GrantCopy { share, root, reads } => {
                 self.grant_copy(call, share, *root, *reads)

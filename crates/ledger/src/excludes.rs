@@ -6,6 +6,7 @@ use countdown_model::{Name, Refusal};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
+use crate::replacements::require_few_traces;
 use crate::state::Ledger;
 
 impl Ledger {
@@ -35,6 +36,24 @@ impl Ledger {
         let share = self.shares.named(name)?;
         self.excludes.0.insert(share, excludes.clone());
         self.published_in_part.remove(&share);
+        Ok(done)
+    }
+
+    pub(crate) fn publish_changes(
+        &mut self,
+        call: &mut Call,
+        name: &Name,
+        basis: &Basis,
+        (version, has_only_part): (Version, bool),
+        excludes: &ShareExcludes,
+        replaced: &[u64],
+    ) -> Result<Done, Refusal> {
+        require_few_traces(replaced)?;
+        let untraced = self.shares.named(name).map_or(0, |it| self.last_untraced(it));
+        let done = self.publish_on(call, name, basis, version, excludes)?;
+        let share = self.shares.named(name)?;
+        self.published_in_part.extend(has_only_part.then_some(share));
+        self.note_replaced(call.by, share, replaced, untraced);
         Ok(done)
     }
 

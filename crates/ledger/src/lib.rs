@@ -32,6 +32,7 @@ mod check;
 mod claims;
 mod closing;
 mod command;
+mod commits;
 mod consent;
 mod copies;
 mod credit;

@@ -34,6 +34,9 @@ impl Ledger {
             Query::Replacements { share, traces } => {
                 Answer::Replacements(self.replacements_of(by, share, traces)?)
             }
+            Query::Authors { share, number } => {
+                Answer::Authors(self.authors_of(by, share, *number)?)
+            }
             Query::Basis(name) => Answer::Basis(self.basis(by, name)?),
             Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
             Query::KeptVersions { share, after } => {

@@ -110,6 +110,7 @@ impl Ledger {
         ledger.derived_words = self.derived_words.clone();
         ledger.quotas = self.quotas.clone();
         ledger.publications = self.publications.clone();
+        ledger.authors = self.authors.clone();
         ledger.origins = self.origins.clone();
         ledger.ancestors = self.ancestors.clone();
         ledger.damaged = self.damaged.clone();

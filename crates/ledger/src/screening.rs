@@ -79,6 +79,9 @@ impl Ledger {
             (Command::Grant { share, issue, for_mirror: true }, _) => {
                 self.require_room_on_mirrors(share, &issue.to)
             }
+            (Command::Commit(it), _) if NO_ROOTS.contains(&it.version.root) => {
+                Err(Refusal::BadInput("no version can have that root".into()))
+            }
             (Command::GrantCopy { share, .. }, _) => {
                 self.require_room_on_mirrors(share, &[self.devices[by].name.clone()])
             }

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "790c93497ee26bd87ffbd8cdcf33eaf7f667840ab32beaf920ee34458f534f5c",
+        "2fabae4b4398ea395c8d4a13428e70c786b9ba98f30ca33a8265fc25a79cad72",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

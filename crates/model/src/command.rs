@@ -207,6 +207,8 @@ pub enum Command {
     /// `Ok`. An owner tells a restored group of a version that it published after the backup, which
     /// becomes the newest. Only until the share is published again.
     TakeUp { share: Name, later: Box<crate::lineage::Published>, has_only_part: bool },
+    /// `Published`. Like `PublishChanges`, by a receiver. Refused once any delivery's capability is revoked.
+    Commit(Box<crate::writing::Commit>),
 }
 
 impl Command {

@@ -1,8 +1,9 @@
 //! The protocol between a writer and a receiver, on a connection that begins with
 //! [`ToPeer::Deliver`](crate::read::ToPeer::Deliver).
 //!
-//! The peer answers that frame with `FromPeer::Served` or `FromPeer::Closing`. Requests are then
-//! pipelined, and replies come in any order. A file of one piece takes one frame each way.
+//! The peer answers that frame with `FromPeer::Served` or `FromPeer::Closing`. The writer then adds the
+//! changes of a *delivery*, and commits them. One version has all of them, or no version has any.
+//! Requests are pipelined, and replies come in any order. A file of one piece takes one frame each way.
 
 use std::ffi::OsStr;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{OPERATION_BYTES, PATH_BYTES, STRANGER_FRAME_BYTES};
+pub use crate::spelled::Spelled;
 use crate::upkeep::AwaitedFile;
 use crate::{Hash, Refusal, Scope, SharePath};
 
@@ -23,19 +25,37 @@ pub const UNANSWERED: usize = 1_024;
 pub const PARTIAL_FILES: usize = 16;
 /// A receiver sends some frame at least this often, since a publication may take long.
 pub const HEARTBEAT: Duration = Duration::from_secs(2);
+/// Most changes in one delivery.
+pub const CHANGES: usize = 1_000_000;
+/// Most bytes in a delivery's message.
+pub const MESSAGE_BYTES: usize = 4_096;
+/// Begins the name under which a file waits for its commit, in the receiver's folder.
+pub const STAGED_PREFIX: &str = ".countdown-staged-";
+/// Begins the name of a file that a delivery has replaced or deleted there.
+pub const REPLACED_PREFIX: &str = ".countdown-replaced-";
 /// Most bytes in one name on Linux's file systems.
 const NAME_BYTES: usize = 255;
 
-/// Which file may be replaced, if the path has one with other contents.
+/// Which file a change may replace or delete. A path that is already as the change leaves it always passes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Replace {
+    /// None: the path must be free.
+    Nothing,
     /// Only one that this capability wrote.
     #[default]
     Own,
     /// Only one whose bytes have this hash. Another's file needs the right to overwrite.
     If(Hash),
+    /// The same, for a hash of which only so much is known.
+    IfStartsWith([u8; 10]),
     /// Any. Another's file needs the right to overwrite.
     Any,
+}
+
+impl Replace {
+    pub fn names_a_hash(self) -> bool {
+        matches!(self, Self::If(_) | Self::IfStartsWith(_))
+    }
 }
 
 /// What a file holds.
@@ -54,21 +74,40 @@ impl Content {
     }
 }
 
+/// What a delivery does at one path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Write(Content),
+    /// An empty folder. The folders above any path are made unasked.
+    MakeFolder,
+    /// Of a file.
+    Delete,
+}
+
+impl Action {
+    pub fn content(self) -> Option<Content> {
+        if let Self::Write(content) = self { Some(content) } else { None }
+    }
+}
+
 /// The head of one frame from a writer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToReceiver {
-    /// The rest of the frame is the file's first piece. That pays for learning that the name is free.
-    File { id: u64, path: SharePath, content: Content, replace: Replace },
+    /// Adds a change to the connection's delivery. The rest of the frame is a file's first piece.
+    Add { id: u64, path: Spelled, action: Action, replace: Replace },
     /// The rest of the frame is the next piece of a file that was answered with `More`.
     Piece { id: u64 },
-    /// An empty folder. The folders above any path are made unasked.
-    Folder { id: u64, path: SharePath },
+    /// Answered with `Left` for the changes so far.
+    ListLeft { id: u64 },
+    /// Publishes the delivery. Exactly so many `changes` must have been answered with `Done`.
+    /// Whatever the answer, the next `Add` begins another delivery.
+    Commit { id: u64, changes: u64, message: String },
     /// Answered once the mirrors have these files, which the writer has delivered. It is free, and may
     /// only follow a request that has succeeded.
     AwaitMirrors { id: u64, files: Vec<AwaitedFile> },
 }
 
-/// One frame from a receiver. Each request ends in `Done`, `Busy` or `Refused`.
+/// One frame from a receiver. Each request ends in `Done`, `Committed`, `Busy` or `Refused`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromReceiver {
     /// Send the pieces from `offset` on. An earlier try may have left the others.
@@ -76,12 +115,22 @@ pub enum FromReceiver {
         id: u64,
         offset: u64,
     },
-    /// It is synced and published. Unless it `is_new`, it was there already.
+    /// Files that differ from a delivered one only in their [frame's number](SharePath::sequence), and that
+    /// the writer could replace. A commit gets these too, if one of its files had been there before.
+    Left {
+        id: u64,
+        paths: Vec<SharePath>,
+    },
     Done {
         id: u64,
-        is_new: bool,
     },
-    /// Another delivery is at work on that path. Ask again.
+    /// All is synced and published. So many of the files were there already, and so many were deleted.
+    Committed {
+        id: u64,
+        unchanged: u64,
+        deleted: u64,
+    },
+    /// Another delivery is in the way. Dial again, and repeat the delivery.
     Busy {
         id: u64,
     },
@@ -93,6 +142,19 @@ pub enum FromReceiver {
     Alive,
 }
 
+/// Whether a receiver has given this name to a file that is staged or replaced. No share has one.
+pub fn is_a_hidden_name(name: impl AsRef<OsStr>) -> bool {
+    let name = name.as_ref().as_encoded_bytes();
+    [STAGED_PREFIX, REPLACED_PREFIX].iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+}
+
+pub fn require_short_message(message: &str) -> Result<(), Refusal> {
+    if message.len() > MESSAGE_BYTES {
+        return Err(Refusal::over_limit("bytes in a message", MESSAGE_BYTES));
+    }
+    Ok(())
+}
+
 /// FUSE and NFS give such a name to a file that is deleted while it is open. No share has one.
 pub fn is_a_deleted_files_name(name: impl AsRef<OsStr>) -> bool {
     let name = name.as_ref().as_encoded_bytes();
@@ -101,8 +163,8 @@ pub fn is_a_deleted_files_name(name: impl AsRef<OsStr>) -> bool {
 }
 
 /// Refuses a path that no writer with this `scope` may make, whatever the share holds.
-pub fn require_writable(path: &SharePath, scope: &Scope) -> Result<(), Refusal> {
-    SharePath::canonical(path.as_str())?;
+pub fn require_writable(spelled: &Spelled, scope: &Scope) -> Result<(), Refusal> {
+    let path = spelled.path();
     if !scope.covers(path) {
         return Err(Refusal::Denied(format!(
             "`{path}` is outside this capability's paths; `countdown show` lists them"
@@ -116,9 +178,9 @@ pub fn require_writable(path: &SharePath, scope: &Scope) -> Result<(), Refusal> 
         "has a name that Countdown keeps for itself"
     } else if path.parts().any(is_a_deleted_files_name) {
         "has a name that NFS or FUSE gives to a deleted file"
-    } else if path.parts().any(|name| name.len() > NAME_BYTES) {
+    } else if spelled.text().split('/').any(|name| name.len() > NAME_BYTES) {
         "has a name of over 255 bytes"
-    } else if path.as_str().len() >= PATH_BYTES {
+    } else if spelled.text().len().max(path.as_str().len()) >= PATH_BYTES {
         "is too long for Linux to open"
     } else {
         return Ok(());
@@ -135,14 +197,15 @@ mod tests {
     fn a_writer_keeps_to_its_paths_and_to_ordinary_names() {
         let scope = Scope::parse(["out"]).unwrap();
         let outcome = |text: &str| {
-            let path = SharePath::in_any_form(text).unwrap();
+            let path = text.parse().unwrap();
             require_writable(&path, &scope).err().map(|refusal| refusal.outcome())
         };
         assert_eq!(outcome("out/a/countdown.exr"), None);
         assert_eq!([outcome("outer/a"), outcome("")], [Some(Outcome::Denied); 2]);
-        let long = format!("out/{}", "n".repeat(256));
+        let [long, long_as_spelled] =
+            ["n".repeat(256), "e\u{301}".repeat(100)].map(|name| format!("out/{name}"));
         let own = ["out/.countdown/x", "out/.CountdownIgnore", "out/a/device.key"];
-        for bad in own.into_iter().chain([&long, "out/cafe\u{301}"]) {
+        for bad in own.into_iter().chain([&*long, &long_as_spelled]) {
             assert_eq!(outcome(bad), Some(Outcome::BadInput), "{bad}");
         }
     }

@@ -45,6 +45,7 @@ mod round_trip;
 mod routes;
 mod scope;
 mod sorted_frames;
+mod spelled;
 mod version;
 
 pub use backoff::Backoff;

@@ -87,13 +87,18 @@ impl SharePath {
         [&self.0[..0]].into_iter().chain(folders).chain((!self.is_root()).then_some(self.as_str()))
     }
 
-    /// The frame `step` places on, if the last number before the extension counts frames.
-    pub fn frame_after(&self, step: i64) -> Option<Self> {
+    /// The last number before the name's extension, with what precedes and follows it.
+    pub fn sequence(&self) -> Option<(&str, &str, &str)> {
         let (stem, _) = self.name().rsplit_once('.')?;
         let (numbered, suffix) =
             self.name().split_at(stem.rfind(|c: char| c.is_ascii_digit())? + 1);
         let prefix = numbered.trim_end_matches(|c: char| c.is_ascii_digit());
-        let digits = &numbered[prefix.len()..];
+        Some((prefix, &numbered[prefix.len()..], suffix))
+    }
+
+    /// The frame `step` places on, if the last number before the extension counts frames.
+    pub fn frame_after(&self, step: i64) -> Option<Self> {
+        let (prefix, digits, suffix) = self.sequence()?;
         let number = digits.parse::<u64>().ok()?.checked_add_signed(step)?;
         self.parent()?.join(&format!("{prefix}{number:0width$}{suffix}", width = digits.len())).ok()
     }

@@ -85,6 +85,8 @@ pub enum Query {
     Basis(Name),
     /// `Replacements`: those of these traces that a version of the share has replaced. For its owners.
     Replacements { share: Name, traces: Vec<u64> },
+    /// `Authors`: the deliveries that made the version with this number, unless they are forgotten. For owners.
+    Authors { share: Name, number: u64 },
     /// `Fetchable`: what the caller may fetch as a mirror, in every share.
     Fetchable { cursor: u64 },
     /// `OnDemand`: a share's on-demand mirrors. Only owners and administrators see other devices'.
@@ -193,6 +195,7 @@ pub enum Answer {
     Relays(Vec<RelayView>),
     Basis(Basis),
     Replacements(Vec<Replacement>),
+    Authors(Vec<(Name, crate::writing::Delivery)>),
     Fetchable(Page<Fetchable>),
     OnDemand(Page<OnDemandMirror>),
     Authority(Authority),

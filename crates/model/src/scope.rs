@@ -37,14 +37,8 @@ impl Scope {
     }
 
     /// The union of the `listed` paths and `frames`. Refused if empty or past the limits.
-    pub fn new(mut listed: Vec<SharePath>, mut frames: Vec<Frames>) -> Result<Self, Refusal> {
-        listed.sort_unstable();
-        let (mut paths, effort) = (Vec::with_capacity(listed.len()), &Effort::unlimited());
-        for path in listed {
-            if !earlier_cover(&paths, &path, effort) {
-                paths.push(path);
-            }
-        }
+    pub fn new(listed: Vec<SharePath>, mut frames: Vec<Frames>) -> Result<Self, Refusal> {
+        let (paths, effort) = (outermost(listed), &Effort::unlimited());
         frames.iter().try_for_each(Frames::check)?;
         frames.retain(|range| !any_covers(&paths, &range.folder, effort));
         frames.sort();
@@ -67,6 +61,11 @@ impl Scope {
             }
             _ => Ok(Self::of_sorted(paths.into(), frames.into())),
         }
+    }
+
+    /// For a device's own use, as no other would take one that is past the limits. `None` if it is empty.
+    pub fn of_any_size(listed: Vec<SharePath>) -> Option<Self> {
+        (!listed.is_empty()).then(|| Self::of_sorted(outermost(listed).into(), [].into()))
     }
 
     fn of_sorted(paths: Box<[SharePath]>, frames: Box<[Frames]>) -> Self {
@@ -234,6 +233,18 @@ impl Scope {
             || !in_folder(self.frames(), folder.as_str(), effort).is_empty()
             || !inside(self.frames(), |range| &range.folder, folder, effort).is_empty()
     }
+}
+
+/// Sorted, without those that lie below another.
+fn outermost(mut listed: Vec<SharePath>) -> Vec<SharePath> {
+    listed.sort_unstable();
+    let (mut paths, effort) = (Vec::with_capacity(listed.len()), &Effort::unlimited());
+    for path in listed {
+        if !earlier_cover(&paths, &path, effort) {
+            paths.push(path);
+        }
+    }
+    paths
 }
 
 /// Whether `path` is or lies below one of `items`, which are sorted and of which none covers another.

@@ -6,7 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Name, Refusal, Scope, ShareId};
+use crate::command::Version;
+use crate::excludes::{Basis, ShareExcludes};
+use crate::{CapId, Hash, Name, Refusal, Scope, ShareId, SharePath};
 
 /// The root of a capability with [`Rights::Create`]. No version may have it.
 pub const CREATES: Hash = Hash(*b"adds files to its share's paths.");
@@ -15,6 +17,9 @@ pub const OVERWRITES: Hash = Hash(*b"replaces files in a share's path");
 
 /// The most that one receiver's paths of a share may take, so that routes can name every receiver.
 pub const RECEIVED_SCOPE_BYTES: usize = 16 << 10;
+
+/// Most deliveries in one version.
+pub const DELIVERIES_PER_VERSION: usize = 512;
 
 /// What a write capability may do within its paths. Neither gives a right to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +51,28 @@ pub struct Receiving {
     pub share: Name,
     pub share_id: ShareId,
     pub scope: Scope,
+}
+
+/// A version that a receiver has made of deliveries. All but those are as in
+/// [`PublishChanges`](crate::command::Command::PublishChanges).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub share: Name,
+    pub basis: Basis,
+    pub version: Version,
+    pub excludes: ShareExcludes,
+    pub has_only_part: bool,
+    pub replaced: Vec<u64>,
+    pub deliveries: Vec<Delivery>,
+}
+
+/// What the group is told of one delivery. Its author is the holder of `cap`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub cap: CapId,
+    /// The deepest path that is, or lies above, all of its paths.
+    pub within: SharePath,
+    pub message: String,
 }
 
 /// The refusal of a read under a write capability.

@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind};
 use countdown_model::Refusal;
 use tokio::sync::Semaphore;
 
+use crate::fitness::UNFIT_DISK;
+
 /// Deliveries leave most of the runtime's 512 blocking threads to reads.
 static THREADS: Semaphore = Semaphore::const_new(64);
 /// Syncs leave some of those to the short steps, which hold units and admit writers.
@@ -31,13 +33,14 @@ pub async fn wait_for_sync<T: Send + 'static>(
 }
 
 /// A writer is told no path of the receiver's.
-fn refusal(error: io::Error) -> Refusal {
+pub fn refusal(error: io::Error) -> Refusal {
     tracing::warn!("cannot store a delivery: {error}");
     Refusal::Unavailable(match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
             "the receiver's disk is full; put it again once there is room".into()
         }
         MISSING_DISK => "the receiver's folder is missing, or its disk is not mounted; ask its owner to see the log".into(),
+        UNFIT_DISK => "the receiver's disk cannot take deliveries there; ask its owner to see the log".into(),
         kind => format!("the receiver cannot store it ({kind}); ask its owner to see the log"),
     })
 }

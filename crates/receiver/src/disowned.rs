@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use countdown_model::{CapId, Name, SharePath};
+use countdown_wire::Home;
 
 use crate::area::Area;
 use crate::log::Log;
@@ -17,11 +18,11 @@ use crate::notes::Written;
 const FOLDER: &str = "disowned";
 
 /// Marks each file of each receiver that has been replaced in `folder`. Call it in the folder's turn.
-pub fn disown_replaced_files(folder: &Path, share: &Name) {
-    for dir in Area::folders_in(folder, share) {
-        let Ok(log) = Log::open(&dir) else { continue };
+pub fn disown_replaced_files(home: &Home, folder: &Path, share: &Name) {
+    for area in Area::all_known(home.path(), folder, share) {
+        let Ok(log) = Log::open(&area.dir) else { continue };
         // A user who may not write there leaves no mark, and the file's time decides.
-        mark_replaced(&Area { top: folder.into(), dir }, log.notes().settled()).ok();
+        mark_replaced(&area, log.notes().settled()).ok();
     }
 }
 

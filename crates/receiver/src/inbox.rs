@@ -8,42 +8,33 @@ use countdown_model::{Refusal, SharePath};
 use tokio::sync::mpsc;
 
 use crate::batches::Batches;
+use crate::delivery::Ready;
 use crate::disk;
-use crate::notes::Entry;
 use crate::owner::{Hashes, Owner, Unmirrored};
 use crate::store::Store;
 
-/// `T` is a delivery that waits for the folder's turn.
-pub struct Inbox<T> {
+pub struct Inbox {
     pub store: Arc<Store>,
-    /// Logs entries, with one sync for a batch.
-    pub log: Batches<Entry, ()>,
     pub excludes: Batches<(), Arc<Excludes>>,
     /// What the newest version has at a path.
     pub hashes: Batches<SharePath, Arc<Hashes>>,
     mirrors: Batches<Vec<AwaitedFile>, Arc<Unmirrored>>,
-    pub owner: Arc<dyn Owner>,
-    pub publishing: mpsc::UnboundedSender<T>,
+    pub publishing: mpsc::UnboundedSender<Ready>,
 }
 
-impl<T> Inbox<T> {
+impl Inbox {
     pub fn start(
         store: Arc<Store>,
         owner: Arc<dyn Owner>,
-        publishing: mpsc::UnboundedSender<T>,
+        publishing: mpsc::UnboundedSender<Ready>,
     ) -> Self {
-        let own = store.clone();
-        let log = Batches::start(move |entries| {
-            let store = own.clone();
-            disk::wait_for(move || store.log.record(entries))
-        });
         let both = (store.clone(), owner.clone());
         let excludes = Batches::start(move |_| excludes(both.0.clone(), both.1.clone()));
         let both = (store.clone(), owner.clone());
         let hashes = Batches::start(move |paths| hashes(both.0.clone(), both.1.clone(), paths));
         let both = (store.clone(), owner.clone());
         let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
-        Self { store, log, excludes, hashes, mirrors, owner, publishing }
+        Self { store, excludes, hashes, mirrors, publishing }
     }
 
     /// Writers wait together, and each is answered for its own files. Those that fail wait once more, so that a
@@ -66,7 +57,7 @@ async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Exclud
         own.require_disk().map(|()| own.log.catch_up())
     };
     disk::wait_for(catch_up).await?;
-    let excludes = owner.excludes(&store.share, &store.area.top).await;
+    let excludes = owner.excludes(&store.area.share, &store.area.top).await;
     excludes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }
 
@@ -75,7 +66,7 @@ async fn hashes(
     owner: Arc<dyn Owner>,
     paths: Vec<SharePath>,
 ) -> Result<Arc<Hashes>, Refusal> {
-    let hashes = owner.hashes(&store.share, paths).await.map(Arc::new);
+    let hashes = owner.hashes(&store.area.share, paths).await.map(Arc::new);
     hashes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }
 
@@ -84,12 +75,12 @@ async fn await_mirrors(
     owner: Arc<dyn Owner>,
     all: Vec<Vec<AwaitedFile>>,
 ) -> Result<Arc<Unmirrored>, Refusal> {
-    owner.await_mirrors(&store.share, &store.area.top, all.concat()).await.map(Arc::new)
+    owner.await_mirrors(&store.area.share, &store.area.top, all.concat()).await.map(Arc::new)
 }
 
 /// The owner's reason may name paths and devices, so only its log has that.
 fn discreetly(store: &Store, why: Refusal, what: &str) -> Refusal {
-    tracing::warn!("a writer to `{}` is told that {what}: {why}", store.share);
+    tracing::warn!("a writer to `{}` is told that {what}: {why}", store.area.share);
     match why {
         Refusal::NoMajority | Refusal::Overloaded => why,
         _ => Refusal::Unavailable(format!("{what}; try later, or ask its owner to see the log")),

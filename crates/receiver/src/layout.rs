@@ -3,39 +3,52 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use countdown_model::SharePath;
 use parking_lot::Mutex;
-use rustix::fs::Dir;
+use rustix::fs::{Dir, Mode, OFlags, ResolveFlags};
+
+use crate::fitness::require_fit;
 
 pub struct Layout {
     /// The shared folder.
     pub top: PathBuf,
-    /// The folders that no rename enters from above, as XFS projects. Each has an area of its own.
-    borders: Mutex<HashSet<PathBuf>>,
+    /// The disks that have passed their trial.
+    fit: Mutex<HashSet<u64>>,
     /// For each folder that was listed: the names that its disk spells in another Unicode form than the share.
-    spellings: Mutex<HashMap<PathBuf, HashMap<String, String>>>,
+    spellings: Mutex<HashMap<String, HashMap<String, String>>>,
 }
 
 /// All folders are paths from the top, as the disk spells them.
 impl Layout {
     pub fn of(top: &Path) -> Self {
-        Self { top: top.into(), borders: Mutex::default(), spellings: Mutex::default() }
+        Self { top: top.into(), fit: Mutex::default(), spellings: Mutex::default() }
     }
 
-    pub fn add_border(&self, folder: PathBuf) {
-        self.borders.lock().insert(folder);
+    /// It follows no link.
+    pub fn open(&self, folder: &str) -> io::Result<File> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+        let (top, folder) = (File::open(&self.top)?, if folder.is_empty() { "." } else { folder });
+        Ok(rustix::fs::openat2(top, folder, flags, Mode::empty(), resolve)?.into())
     }
 
-    pub fn is_border(&self, folder: &Path) -> bool {
-        self.borders.lock().contains(folder)
+    /// Tries each disk once.
+    pub fn require_fit(&self, folder: &File) -> io::Result<()> {
+        let (disk, mut fit) = (folder.metadata()?.dev(), self.fit.lock());
+        if !fit.contains(&disk) {
+            require_fit(folder)?;
+            fit.insert(disk);
+        }
+        Ok(())
     }
 
     /// The other Unicode form in which the `open` `folder` has `name`. It lists a folder only once.
     pub fn other_spelling(
         &self,
-        (folder, open): (&Path, &File),
+        (folder, open): (&str, &File),
         name: &str,
     ) -> io::Result<Option<String>> {
         let mut spellings = self.spellings.lock();

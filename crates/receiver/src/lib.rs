@@ -1,46 +1,52 @@
-//! Takes writers' files into an owner's folder, a unit at a time, and has them published.
+//! Takes writers' deliveries into an owner's folder. Each is published whole, and only then gets real names.
 //!
-//! | Step | Unit | After a kill here |
+//! | Step | Units | After a kill here |
 //! |---|---|---|
-//! | Stage each piece | One each | A repeat goes on from the last whole piece |
-//! | Verify and sync the file | | The same |
-//! | Log a note | | The note is dropped, as the path lacks that inode |
-//! | Take the folder's turn, and check that it still receives | | The same |
-//! | Make each missing folder, then rename | One each | No `share` takes the file, and the next start stages it again |
-//! | Sync the folders, save the request's name in the home, and publish | | The next start revokes the request. Then the same, unless the share has the file |
-//! | Log that, and tell the writer | | A repeat finds the same bytes, and succeeds |
+//! | Stage each file under a hidden name | One for the name, and one a piece | A repeat goes on from the last whole piece |
+//! | Verify and sync each file | | The same |
+//! | Take the commit | One for each new folder | The same |
+//! | In the folder's turn, judge each path and make a version that is served from the hidden names | | The same |
+//! | Log the intent, and ask the group | | The next start stops the request, and goes on if the share has the files |
+//! | Rename the files, and sync their folders | | The folder is behind, until the next start or `share` goes on |
+//! | Update the folder's record and the log, and tell the writer | | A repeat finds the same bytes, and succeeds |
 //!
 //! `rules`, `notes` and `arrivals` decide, and do no I/O.
 
-mod announcements;
 mod area;
 mod arrivals;
+mod batch;
 mod batches;
+mod change;
 mod delivery;
 mod disk;
 mod disowned;
+mod fitness;
 mod folders;
+mod hidden;
 mod inbox;
 mod layout;
 mod leftovers;
 mod locks;
 mod log;
-mod naming;
 mod notes;
+mod old_areas;
+mod old_notes;
 mod other_receivers;
 mod owner;
 mod partial;
-mod privacy;
+mod placing;
+mod planning;
+mod pruning;
 mod publishing;
-mod restarting;
+mod renames;
 mod rules;
+mod sender;
 mod session;
 mod settling;
 mod spot;
 mod staged;
 mod store;
 mod sweep;
-mod whereabouts;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -56,20 +62,18 @@ use countdown_peer::{Caller, Peer, Writer};
 use countdown_wire::{Connection, Home};
 use tokio::sync::Semaphore;
 
-pub use self::announcements::Announcements;
 pub use self::area::Area;
 use self::arrivals::{Arrival, Arrivals};
+pub use self::batch::Batch;
 use self::batches::Batches;
-use self::delivery::{Ready, Sender};
 pub use self::disowned::disown_replaced_files;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::Leftovers;
 use self::other_receivers::{OtherReceivers, WrittenFiles};
-pub use self::owner::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
+pub use self::owner::{Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;
-pub use self::restarting::revoke_announcements;
-pub use self::rules::Replaceable;
+use self::sender::Sender;
 use self::session::Gate;
 use self::store::Store;
 
@@ -83,8 +87,8 @@ pub struct Receiver {
     owner: Arc<dyn Owner>,
     receiving: Batches<(), Arc<[Receiving]>>,
     arrivals: parking_lot::Mutex<BTreeMap<ShareId, Arrivals>>,
-    /// By their areas' folders. None is ever dropped, so no area has two.
-    inboxes: tokio::sync::Mutex<BTreeMap<PathBuf, Arc<Inbox<Ready>>>>,
+    /// By their shared folders and their areas. None is ever dropped, so no area has two.
+    inboxes: tokio::sync::Mutex<BTreeMap<[PathBuf; 2], Arc<Inbox>>>,
 }
 
 impl Receiver {
@@ -107,9 +111,9 @@ impl Receiver {
     /// Settles what an earlier run has left, and deletes what revoked writers have staged.
     pub async fn run(&self) -> Infallible {
         for round in 0.. {
-            for area in self.areas().await.unwrap_or_default() {
+            for area in self.areas().await.unwrap_or_default().into_values() {
                 if let Ok(Some(inbox)) = self.inbox(area).await {
-                    sweep::once(&inbox, &self.client, round).await;
+                    sweep::once(&inbox.store, &self.client, round).await;
                 }
             }
             tokio::time::sleep(sweep::INTERVAL).await;
@@ -143,7 +147,7 @@ impl Receiver {
         if !self.client.authority(share.clone(), asker).await?.is_owner {
             return Err(Refusal::NotYours);
         }
-        let area = self.areas().await?.remove_entry(&share).ok_or(Refusal::NotHere)?;
+        let area = self.areas().await?.remove(&share).ok_or(Refusal::NotHere)?;
         let inbox = self.inbox(area).await?.ok_or(Refusal::NotHere)?;
         let (store, folder) = (inbox.store.clone(), folder.clone());
         disk::wait_for(move || Ok(disowned::own_files_in(&store.area, &store.log, author, &folder)))
@@ -160,14 +164,14 @@ impl Receiver {
         }
     }
 
-    async fn gate(&self, writer: &Writer, arrival: Arrival) -> Result<Gate, Refusal> {
+    async fn gate(&self, writer: &Arc<Writer>, arrival: Arrival) -> Result<Gate, Refusal> {
         let (receiving, cap) =
             tokio::join!(self.receiving.submit(()), self.client.show(writer.cap));
         let receiving = receiving?;
         let receiving = receiving.iter().find(|it| it.share_id == writer.terms.share);
         let Receiving { share, scope, .. } = receiving.ok_or(Refusal::NotHere)?;
         let author = cap.map(|cap| cap.parent.filter(|_| cap.drawn).unwrap_or(cap.id))?;
-        let area = self.areas().await?.remove_entry(share).ok_or(Refusal::NotHere)?;
+        let area = self.areas().await?.remove(share).ok_or(Refusal::NotHere)?;
         let inbox = self.inbox(area).await?.ok_or_else(|| {
             let why = "the receiver's folder is missing; ask its owner to mount the disk, or to run \
                        `countdown receive` again";
@@ -175,8 +179,15 @@ impl Receiver {
         })?;
         let excludes = inbox.excludes.submit(()).await?;
         let other_receivers = OtherReceivers::new(self.client.clone(), inbox.store.clone(), author);
-        let group = self.client.group().roster().group;
-        let sender = Arc::new(Sender { author, group, arrival, other_receivers });
+        let sender = Arc::new(Sender {
+            store: inbox.store.clone(),
+            owner: self.owner.clone(),
+            writer: writer.clone(),
+            author,
+            arrival,
+            other_receivers,
+            has_paid: false.into(),
+        });
         Ok(Gate { scope: scope.clone(), excludes, inbox, sender })
     }
 
@@ -186,13 +197,11 @@ impl Receiver {
     }
 
     /// `None` if the area has not been there since this run began.
-    async fn inbox(
-        &self,
-        (share, area): (Name, Area),
-    ) -> Result<Option<Arc<Inbox<Ready>>>, Refusal> {
-        let (mut inboxes, dir) = (self.inboxes.lock().await, area.dir.clone());
+    async fn inbox(&self, area: Area) -> Result<Option<Arc<Inbox>>, Refusal> {
+        let (mut inboxes, dir) = (self.inboxes.lock().await, [area.top.clone(), area.dir.clone()]);
         if !inboxes.contains_key(&dir) {
-            let open = move || area.exists().then(|| Store::open(share, area)).transpose();
+            let group = self.client.group().roster().group;
+            let open = move || area.exists().then(|| Store::open(group, area)).transpose();
             let Some(store) = disk::wait_for(open).await? else { return Ok(None) };
             let (owner, client, home) =
                 (self.owner.clone(), self.client.clone(), self.home.clone());

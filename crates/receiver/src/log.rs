@@ -52,9 +52,18 @@ impl Log {
 
     /// Applies the entries, and syncs them. After a failure they are stored with the next.
     pub fn record(&self, entries: Vec<Entry>) -> io::Result<()> {
+        self.add(entries, File::sync_data)
+    }
+
+    /// For an entry whose loss costs only disk. The next sync covers it.
+    pub fn record_lazily(&self, entry: Entry) -> io::Result<()> {
+        self.add(vec![entry], |_| Ok(()))
+    }
+
+    fn add(&self, entries: Vec<Entry>, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
         self.catch_up();
         let mut stamp = self.stamp.lock();
-        let written = self.write(entries);
+        let written = self.write(entries, sync);
         *stamp = stamp_of(&self.path);
         written
     }
@@ -67,14 +76,16 @@ impl Log {
             let stored = Self::open(self.path.parent().expect("it is in an area"));
             let stored = stored.map(|it| it.notes.into_inner()).unwrap_or_default();
             let mut notes = self.notes();
-            let under_way = Vec::from_iter(notes.unsettled().cloned().map(Entry::Noted));
-            let published = stored.entries().filter(|it| matches!(it, Entry::Published { .. }));
+            let under_way = Vec::from_iter(notes.old_notes().cloned().map(Entry::Noted));
+            let published = stored
+                .entries()
+                .filter(|it| matches!(it, Entry::Published { .. } | Entry::Staging { .. }));
             published.chain(under_way).for_each(|entry| notes.apply(entry));
             (*stamp, *self.room.lock()) = (now, 0);
         }
     }
 
-    fn write(&self, entries: Vec<Entry>) -> io::Result<()> {
+    fn write(&self, entries: Vec<Entry>, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
         let mut room = self.room.lock();
         let added = lines(entries.iter().cloned());
         entries.into_iter().for_each(|entry| self.notes().apply(entry));
@@ -85,12 +96,13 @@ impl Log {
             Some(left) => {
                 let mut file = File::options().append(true).open(&self.path)?;
                 file.write_all(added.as_bytes())?;
-                file.sync_data().map(|()| left)?
+                sync(&file).map(|()| left)?
             }
             None => {
                 let folder = self.path.parent().expect("it is in an area");
                 let folder = RecordDir::open(folder)?.ok_or(ErrorKind::NotFound)?;
-                let all = HEADER.to_owned() + &lines(self.notes().entries());
+                let all = Vec::from_iter(self.notes().entries());
+                let all = HEADER.to_owned() + &lines(all.into_iter());
                 folder.write(FILE, all.as_bytes())?;
                 folder.sync().map(|()| all.len().max(1 << 20))?
             }
@@ -110,45 +122,47 @@ fn lines(entries: impl Iterator<Item = Entry>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::notes::tests::note;
+    use crate::notes::tests::intent;
+
+    fn paths_in(folder: impl AsRef<Path>) -> Vec<String> {
+        Log::open(folder).unwrap().notes().steps().map(|it| it.path.text().into()).collect()
+    }
 
     #[test]
     fn a_log_that_was_deleted_is_written_anew_with_the_next_entry() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("log");
         let log = Log::open(&folder).unwrap();
-        log.record(vec![Entry::Noted(note(1, "a"))]).unwrap();
-        fs::remove_file(&path).unwrap();
-        log.record(vec![Entry::Noted(note(1, "b"))]).unwrap();
-        assert_eq!(Log::open(&folder).unwrap().notes().unsettled().count(), 2);
+        log.record(vec![Entry::Intended(intent(1, "a"))]).unwrap();
+        fs::remove_file(folder.path().join(FILE)).unwrap();
+        log.record(vec![Entry::Intended(intent(2, "b"))]).unwrap();
+        assert_eq!(paths_in(&folder), ["a", "b"]);
     }
 
     #[test]
     fn an_unreadable_line_hides_no_later_entry() {
-        for unreadable in ["{\"unknown\":1}", "{\"noted\":\0\0", ""] {
+        for unreadable in ["{\"unknown\":1}", "{\"intended\":\0\0", ""] {
             let folder = tempfile::tempdir().unwrap();
-            let [a, b] = ["a", "b"].map(|it| lines([Entry::Noted(note(1, it))].into_iter()));
+            let [a, b] =
+                [intent(1, "a"), intent(2, "b")].map(|it| lines([Entry::Intended(it)].into_iter()));
             fs::write(folder.path().join(FILE), format!("{HEADER}{a}{unreadable}\n{b}")).unwrap();
-            Log::open(&folder).unwrap().record(vec![Entry::Noted(note(1, "c"))]).unwrap();
-            assert_eq!(Log::open(&folder).unwrap().notes().unsettled().count(), 3);
+            Log::open(&folder).unwrap().record(vec![Entry::Intended(intent(3, "c"))]).unwrap();
+            assert_eq!(paths_in(&folder), ["a", "b", "c"]);
         }
     }
 
     #[test]
     fn a_torn_end_hides_no_earlier_entry_and_no_later_one() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("log");
+        let path = folder.path().join(FILE);
         let log = Log::open(&folder).unwrap();
-        log.record(vec![Entry::Noted(note(1, "a\nb"))]).unwrap();
+        log.record(vec![Entry::Intended(intent(1, "a\nb"))]).unwrap();
         let whole = fs::read(&path).unwrap().len();
-        log.record(vec![Entry::Noted(note(1, "torn"))]).unwrap();
+        log.record(vec![Entry::Intended(intent(2, "torn"))]).unwrap();
         let bytes = fs::read(&path).unwrap();
         for length in (whole..bytes.len() - 1).step_by(37) {
             fs::write(&path, &bytes[..length]).unwrap();
-            Log::open(&folder).unwrap().record(vec![Entry::Noted(note(1, "c"))]).unwrap();
-            let log = Log::open(&folder).unwrap();
-            let noted = Vec::from_iter(log.notes().unsettled().cloned());
-            assert_eq!(noted, [note(1, "a\nb"), note(1, "c")]);
+            Log::open(&folder).unwrap().record(vec![Entry::Intended(intent(3, "c"))]).unwrap();
+            assert_eq!(paths_in(&folder), ["a\nb", "c"]);
         }
     }
 }

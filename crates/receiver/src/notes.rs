@@ -1,25 +1,59 @@
-//! What a receiver must remember across a restart: the deliveries that it may have renamed and not
-//! published, and which capability wrote each file. It does no I/O.
+//! What a receiver must remember across a restart: the commits whose files may lack their names, and
+//! where and what each capability has written. It does no I/O.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
-use countdown_model::delivery::Content;
-use countdown_model::{CapId, SharePath};
+use countdown_model::command::RequestName;
+use countdown_model::delivery::{Action, Content, Spelled};
+use countdown_model::{CapId, GroupId, SharePath};
 use serde::{Deserialize, Serialize};
 
-use crate::rules::Replaceable;
+use crate::hidden::Hidden;
 
-/// A staged file that is about to get its name.
+/// A version that the group may have accepted, and what the folder then needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Note {
+pub struct Intent {
+    /// Stays the same through the tries to publish.
+    pub id: u64,
+    pub group: GroupId,
+    /// The name of the last try.
+    pub request: RequestName,
+    pub steps: Vec<Step>,
+}
+
+/// One change to the folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub cap: CapId,
+    /// Whose own the file becomes.
+    pub author: Option<CapId>,
+    pub path: Spelled,
+    pub action: Action,
+    pub staged: Option<Hidden>,
+    /// The file that it may replace or delete, and the name under which that is kept.
+    pub replaces: Option<(Seen, String)>,
+    /// Whether the version changes the path, so that the path shows whether the version was accepted.
+    pub is_news: bool,
+}
+
+/// What tells a file from a later save. Its inode does not, on sshfs and exFAT, or in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub size: u64,
+    pub modified: FileTime,
+}
+
+/// A file that release 0.6 or 0.7 was about to give its name, and then to publish.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldNote {
     pub cap: CapId,
     pub path: SharePath,
     pub content: Content,
-    /// The staged file's. If the path has this inode and content, the rename has happened.
+    /// The staged file's.
     pub inode: u64,
     /// The name under which a file that it replaces is kept.
     pub kept_as: String,
-    pub replaceable: Replaceable,
     /// The share had these bytes at the path already, so the file does not become the capability's own.
     pub is_a_repeat: bool,
     /// The staged file's. Release 0.6 noted neither this nor what follows.
@@ -45,40 +79,83 @@ pub struct Written {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
-    /// Synced before the rename.
-    Noted(Note),
-    /// Synced before the writer hears so. From here on nothing takes the file back.
-    Published { cap: CapId, path: SharePath, content: Content, modified: Option<FileTime> },
-    /// The noted file was never renamed, was taken back, or was a repeat.
-    Abandoned(SharePath),
+    /// The capability may have staged files in this folder.
+    Staging {
+        cap: CapId,
+        folder: String,
+    },
+    /// Synced before the group is asked. It takes the place of an earlier one with its id, and ends that if
+    /// it has no steps.
+    Intended(Arc<Intent>),
+    /// The file has its name, and is the capability's own.
+    Published {
+        cap: CapId,
+        path: SharePath,
+        content: Content,
+        modified: Option<FileTime>,
+    },
     /// The capability will write no more.
     Revoked(CapId),
+    /// See `old_notes.rs`. `Published` or `Abandoned` ends it.
+    Noted(OldNote),
+    Abandoned(SharePath),
 }
 
 /// The log, replayed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
-    /// A path has one delivery at a time.
-    unsettled: BTreeMap<SharePath, Note>,
+    staging: BTreeMap<CapId, BTreeSet<String>>,
+    intents: BTreeMap<u64, Arc<Intent>>,
     written: BTreeMap<CapId, HashMap<SharePath, Written>>,
+    old: BTreeMap<SharePath, OldNote>,
+}
+
+impl Intent {
+    /// The entry that leaves only these `steps` to be done.
+    pub fn with_only(&self, steps: Vec<Step>) -> Entry {
+        Entry::Intended(Arc::new(Self { steps, ..*self }))
+    }
 }
 
 impl Notes {
     pub fn apply(&mut self, entry: Entry) {
         match entry {
-            Entry::Noted(note) => drop(self.unsettled.insert(note.path.clone(), note)),
+            Entry::Staging { cap, folder } => {
+                _ = self.staging.entry(cap).or_default().insert(folder)
+            }
+            Entry::Intended(intent) if intent.steps.is_empty() => {
+                _ = self.intents.remove(&intent.id)
+            }
+            Entry::Intended(intent) => _ = self.intents.insert(intent.id, intent),
             Entry::Published { cap, path, content, modified } => {
-                self.unsettled.remove(&path);
+                self.old.remove(&path);
                 self.written.entry(cap).or_default().insert(path, Written { content, modified });
             }
-            Entry::Abandoned(path) => drop(self.unsettled.remove(&path)),
-            Entry::Revoked(cap) => drop(self.written.remove(&cap)),
+            Entry::Revoked(cap) => _ = (self.written.remove(&cap), self.staging.remove(&cap)),
+            Entry::Noted(note) => _ = self.old.insert(note.path.clone(), note),
+            Entry::Abandoned(path) => _ = self.old.remove(&path),
         }
     }
 
-    /// What a restart must take back, if it was renamed and not published.
-    pub fn unsettled(&self) -> impl Iterator<Item = &Note> {
-        self.unsettled.values()
+    pub fn intents(&self) -> impl Iterator<Item = &Arc<Intent>> {
+        self.intents.values()
+    }
+
+    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.intents().flat_map(|it| &it.steps)
+    }
+
+    pub fn old_notes(&self) -> impl Iterator<Item = &OldNote> {
+        self.old.values()
+    }
+
+    /// The paths at which the folder may not be as the share has it.
+    pub fn unsettled(&self) -> BTreeSet<SharePath> {
+        self.steps().map(|it| it.path.path()).chain(self.old.keys()).cloned().collect()
+    }
+
+    pub fn folders_staged_in(&self, cap: CapId) -> Option<&BTreeSet<String>> {
+        self.staging.get(&cap)
     }
 
     /// What `cap` last wrote at `path`.
@@ -93,22 +170,30 @@ impl Notes {
         within.map(|(path, written)| (path.clone(), *written)).collect()
     }
 
-    /// What each capability last wrote at each path that has no delivery under way.
+    /// What each capability last wrote at each path that is not [unsettled](Self::unsettled).
     pub fn settled(&self) -> Vec<(CapId, SharePath, Written)> {
         let all = self.written.iter().flat_map(|(&cap, files)| {
             files.iter().map(move |(path, &written)| (cap, path.clone(), written))
         });
-        all.filter(|(_, path, _)| !self.unsettled.contains_key(path)).collect()
+        let unsettled = self.unsettled();
+        all.filter(|(_, path, _)| !unsettled.contains(path)).collect()
     }
 
     /// What each capability last wrote at `paths`.
-    pub fn written_at(&self, paths: &[SharePath]) -> Vec<(CapId, SharePath, Written)> {
-        let of = |cap| {
-            paths.iter().filter_map(move |it| {
-                self.written_by(cap, it).map(|written| (cap, it.clone(), written))
-            })
-        };
-        self.writers().flat_map(of).collect()
+    pub fn written_at(&self, paths: &BTreeSet<&SharePath>) -> Vec<(CapId, SharePath, Written)> {
+        let mut found = Vec::new();
+        for (&cap, files) in self.written.iter().filter(|_| !paths.is_empty()) {
+            let common = match files.len() < paths.len() {
+                true => Vec::from_iter(files.iter().filter(|it| paths.contains(it.0))),
+                false => paths.iter().filter_map(|it| files.get_key_value(*it)).collect(),
+            };
+            found.extend(common.into_iter().map(|(path, it)| (cap, path.clone(), *it)));
+        }
+        found
+    }
+
+    pub fn stagers(&self) -> impl Iterator<Item = CapId> {
+        self.staging.keys().copied()
     }
 
     pub fn writers(&self) -> impl Iterator<Item = CapId> {
@@ -117,6 +202,9 @@ impl Notes {
 
     /// The shortest log that replays to the same.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let staging = self.staging.iter().flat_map(|(&cap, folders)| {
+            folders.iter().map(move |it| Entry::Staging { cap, folder: it.clone() })
+        });
         let published = self.written.iter().flat_map(|(&cap, files)| {
             files.iter().map(move |(path, &Written { content, modified })| Entry::Published {
                 cap,
@@ -125,8 +213,8 @@ impl Notes {
                 modified,
             })
         });
-        let noted = self.unsettled().cloned().map(Entry::Noted);
-        published.chain(noted)
+        let intended = self.intents().cloned().map(Entry::Intended);
+        staging.chain(published).chain(intended).chain(self.old_notes().cloned().map(Entry::Noted))
     }
 }
 
@@ -136,25 +224,20 @@ pub mod tests {
 
     use super::*;
 
-    pub fn note(cap: u8, path: &str) -> Note {
-        let content = Content { size: 1, hash: Hash([cap; 32]), executable: false };
-        let (cap, path) = (CapId([cap; 8]), path.parse().unwrap());
-        Note {
-            cap,
-            path,
-            content,
-            inode: 7,
-            kept_as: "old".into(),
-            replaceable: Replaceable::Nothing,
-            is_a_repeat: false,
-            modified: None,
-            staged_by: None,
-            new_folder: None,
-        }
-    }
-
-    fn published(Note { cap, path, content, .. }: Note) -> Entry {
-        Entry::Published { cap, path, content, modified: None }
+    /// Of one file.
+    pub fn intent(id: u8, path: &str) -> Arc<Intent> {
+        let content = Content { size: 1, hash: Hash([id; 32]), executable: false };
+        let step = Step {
+            cap: CapId([id; 8]),
+            author: None,
+            path: path.parse().unwrap(),
+            action: Action::Write(content),
+            staged: None,
+            replaces: None,
+            is_news: true,
+        };
+        let (group, request) = (GroupId::default(), RequestName::from_random(rand::random()));
+        Arc::new(Intent { id: id.into(), group, request, steps: vec![step] })
     }
 
     fn replay(entries: impl IntoIterator<Item = Entry>) -> Notes {
@@ -164,34 +247,39 @@ pub mod tests {
     }
 
     #[test]
-    fn a_restart_finishes_just_what_was_noted_and_not_settled() {
-        let [first, second, other] = [note(1, "a"), note(2, "a"), note(1, "b")];
+    fn a_restart_settles_just_the_last_try_of_each_intent_that_has_steps_left() {
+        let [first, other, retry] = [intent(1, "a"), intent(2, "b"), intent(1, "a")];
         let log = [
-            Entry::Noted(first.clone()),
-            Entry::Noted(other.clone()),
-            published(first.clone()),
-            Entry::Abandoned(other.path.clone()),
-            Entry::Noted(second.clone()),
-            Entry::Revoked(second.cap),
+            Entry::Intended(first.clone()),
+            Entry::Intended(other.clone()),
+            Entry::Intended(retry.clone()),
+            other.with_only(Vec::new()),
+            Entry::Revoked(retry.steps[0].cap),
         ];
-        let expected: [&[&Note]; 7] =
-            [&[], &[&first], &[&first, &other], &[&other], &[], &[&second], &[&second]];
+        let expected: [&[_]; 6] =
+            [&[], &[&first], &[&first, &other], &[&retry, &other], &[&retry], &[&retry]];
         for (length, expected) in expected.into_iter().enumerate() {
             let notes = replay(log[..length].to_vec());
-            assert_eq!(Vec::from_iter(notes.unsettled()), expected, "after {length} entries");
+            assert_eq!(Vec::from_iter(notes.intents()), expected, "after {length} entries");
             assert_eq!(replay(notes.entries()), notes);
         }
     }
 
     #[test]
     fn only_a_publication_makes_a_file_a_capabilitys_own() {
-        let file = note(1, "a");
-        let mut notes = replay([Entry::Noted(file.clone())]);
-        assert_eq!(notes.written_by(file.cap, &file.path), None);
-        notes.apply(published(file.clone()));
-        assert_eq!(notes.written_by(file.cap, &file.path).unwrap().content, file.content);
-        assert_eq!(notes.written_by(CapId([2; 8]), &file.path), None);
-        notes.apply(Entry::Revoked(file.cap));
+        let intent = intent(1, "a");
+        let (cap, path) = (intent.steps[0].cap, intent.steps[0].path.path().clone());
+        let content = intent.steps[0].action.content().unwrap();
+        let staging = Entry::Staging { cap, folder: String::new() };
+        let mut notes = replay([staging, Entry::Intended(intent.clone())]);
+        assert_eq!(notes.written_by(cap, &path), None);
+        notes.apply(Entry::Published { cap, path: path.clone(), content, modified: None });
+        assert_eq!(notes.written_by(cap, &path).unwrap().content, content);
+        assert_eq!(notes.written_by(CapId([2; 8]), &path), None);
+        assert_eq!(replay(notes.entries()), notes);
+        [intent.with_only(Vec::new()), Entry::Revoked(cap)]
+            .into_iter()
+            .for_each(|it| notes.apply(it));
         assert_eq!(notes, Notes::default());
     }
 }

@@ -58,12 +58,10 @@ impl OtherReceivers {
     async fn read_logs(&self, folder: &SharePath) -> Result<WrittenFiles, Refusal> {
         let (store, author, folder) = (self.store.clone(), self.author, folder.clone());
         disk::wait_for(move || {
-            let others =
-                Area::folders_in(&store.area.top, &store.share).filter(|it| *it != store.area.dir);
-            let own_files = |dir| {
-                let (log, area) =
-                    (Log::open(&dir).ok()?, Area { top: store.area.top.clone(), dir });
-                Some(disowned::own_files_in(&area, &log, author, &folder))
+            let Area { top, share, dir, .. } = &store.area;
+            let others = Area::all_in(top, share).filter(|it| it.dir != *dir);
+            let own_files = |area: Area| {
+                Some(disowned::own_files_in(&area, &Log::open(&area.dir).ok()?, author, &folder))
             };
             Ok(others.filter_map(own_files).flatten().collect())
         })
@@ -71,7 +69,7 @@ impl OtherReceivers {
     }
 
     async fn ask_owners(&self, folder: &SharePath) -> Result<WrittenFiles, Refusal> {
-        let (client, name) = (&self.client, &self.store.share);
+        let (client, name) = (&self.client, &self.store.area.share);
         let (share, peers) = tokio::try_join!(client.share(name.clone()), client.devices(true))?;
         let myself = client.group().network().device();
         let owners =

@@ -1,20 +1,21 @@
 //! What a receiver needs of the device that it runs on.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use countdown_content::{Excludes, Kind};
+use countdown_content::Excludes;
+use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
+use countdown_model::{Hash, Name, Refusal, SharePath};
 use countdown_wire::async_trait;
 
-use crate::announcements::Announcements;
-use crate::rules::Replaceable;
+use crate::batch::Batch;
+use crate::disk::MISSING_DISK;
+use crate::store::Store;
 
-/// The paths of the deliveries that one version is to have.
-pub type Delivered = BTreeMap<SharePath, Replaceable>;
-/// `None` stands for a folder.
+/// `None` stands for a folder. It has the top one, unless the share has ended.
 pub type Hashes = BTreeMap<SharePath, Option<Hash>>;
 
 /// Why there is no new version.
@@ -65,14 +66,38 @@ pub trait Owner: Send + Sync + 'static {
 /// An owner that has one folder's turn.
 #[async_trait]
 pub trait Publisher: Send + Sync {
-    /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
-    /// at `paths`, in their order. It must delete nothing, and replace only what they allow. Bad input or
-    /// a missing name means that some of the paths cannot be published as they are. The grantors must get
-    /// each try under the next name of the `announcements`.
-    async fn publish(
-        &self,
-        announcements: Arc<Announcements>,
-        only: Scope,
-        paths: &Delivered,
-    ) -> Result<Vec<Option<Kind>>, Unpublished>;
+    /// Lays the batch over the newest version. Bad input or a missing name means that some of its paths cannot
+    /// be published as they are. The folder's record stays as it was, so the folder is merely behind.
+    async fn publish(&self, batch: Arc<Batch>) -> Result<Confirm, Unpublished>;
+
+    /// Records that the folder has these paths as the newest version has them.
+    async fn record(&self, placed: Vec<(SharePath, Action)>) -> Result<(), Refusal>;
+}
+
+/// Records that the folder has all of a batch that was just published. It blocks.
+pub type Confirm = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
+/// Fails unless every disk on the way to `paths` is there. A file in a bare mount point would be hidden
+/// when its disk is back.
+pub(crate) fn require_disks(
+    owner: &dyn Owner,
+    store: &Store,
+    paths: impl IntoIterator<Item = (SharePath, Action)>,
+) -> io::Result<()> {
+    store.require_disk()?;
+    let folder = |(path, action): (SharePath, _)| match action {
+        Action::MakeFolder => path,
+        _ => path.parent().unwrap_or_default(),
+    };
+    for folder in HashSet::<_>::from_iter(paths.into_iter().map(folder)) {
+        let missing = owner.missing_disk(&store.area.share, &store.area.top, &folder);
+        if let Some(place) = missing.map_err(io::Error::other)? {
+            let why = format!(
+                "a disk was mounted on `{}`; mount it, or give it up with `countdown share --allow-shrink`",
+                store.area.top.join(place.as_str()).display()
+            );
+            return Err(io::Error::new(MISSING_DISK, why));
+        }
+    }
+    Ok(())
 }

@@ -1,32 +1,33 @@
-//! Checks, renames and publishes deliveries in one turn of the folder, many in one version.
+//! Commits deliveries in one turn of the folder, many in one version, and then gives their files their names.
 //!
-//! If the share refuses a version, the paths that it blames are taken back. If it blames none, the version
-//! is split in halves, which take turns with new deliveries, down to the single path that is taken back.
-//! So no writer can stop another, or leave its owner a conflict.
-//! After any other failure all are taken back, unless the grantors may yet accept the version.
-//! Nothing is taken back before the failed announcement is revoked, as a copy of it may be on its way.
+//! If the share refuses a version, the deliveries that it blames are refused. If it blames none, the version is
+//! split in halves, down to the single delivery that is refused. So no writer can stop another.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_host::Turn;
-use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath, limits};
+use countdown_model::delivery::Action;
+use countdown_model::{Backoff, Outcome, Refusal, SharePath};
 use countdown_wire::Home;
 use futures::future::join_all;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::announcements::Announcements;
 use crate::delivery::Ready;
-use crate::naming::{Named, name_all};
-use crate::owner::{Delivered, Hashes, Owner, Publisher, Unpublished};
-use crate::settling::{Fate, Landed, cannot_publish, settle};
+use crate::locks::Lock;
+use crate::notes::Intent;
+use crate::owner::{Confirm, Hashes, Owner, Publisher, Unpublished, require_disks};
+use crate::planning::{self, Claims, Planned};
+use crate::sender::Stop;
+use crate::settling::{self, Settled};
 use crate::store::Store;
-use crate::{disk, folders, sweep};
+use crate::{disk, folders, old_notes, placing, sweep};
 
-pub const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
+/// For what is unsettled. A file whose name the owner has taken may wait for long.
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(60));
 
 /// The task that changes one folder for its writers.
 pub struct Publishing {
@@ -34,232 +35,296 @@ pub struct Publishing {
     owner: Arc<dyn Owner>,
     client: Client,
     home: Home,
-    /// Deliveries that have their names, and are not settled.
-    unsettled: VecDeque<(Vec<Landed>, Next)>,
-    announcements: Arc<Announcements>,
-    /// Whether this round has met a fault that only time can mend.
-    must_wait: bool,
-}
-
-#[derive(Clone)]
-enum Next {
-    Publish,
-    /// Those that the share does not have meet this fate.
-    TakeBack(Fate),
+    /// The intents that may be committed and half placed, by their ids. Nobody else may touch their staged files.
+    in_doubt: HashMap<u64, Vec<Lock<String>>>,
 }
 
 impl Publishing {
-    /// What an earlier run left unpublished is taken back, as its writer may have been revoked since.
     pub fn start(
         store: Arc<Store>,
         owner: Arc<dyn Owner>,
         client: Client,
         home: Home,
     ) -> mpsc::UnboundedSender<Ready> {
-        let left = Some(Landed::left_in(&store)).filter(|it| !it.is_empty());
-        let unsettled = VecDeque::from_iter(left.map(|it| (it, Next::TakeBack(Fate::GivenUp))));
-        let announcements =
-            Announcements::new(client.clone(), home.clone(), store.share.clone()).into();
+        let lock_files = |intent: &Arc<Intent>| {
+            let names = intent.steps.iter().filter_map(|it| Some(&it.staged.as_ref()?.name));
+            (intent.id, names.filter_map(|it| store.staged.try_lock(it)).collect())
+        };
+        let in_doubt = store.log.notes().intents().map(lock_files).collect();
         let (sender, queue) = mpsc::unbounded_channel();
-        tokio::spawn(
-            Self { store, owner, client, home, unsettled, announcements, must_wait: false }
-                .run(queue),
-        );
+        tokio::spawn(Self { store, owner, client, home, in_doubt }.run(queue));
         sender
     }
 
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Ready>) {
-        let (mut ready, mut retries) = (Vec::new(), RETRIES);
-        while !(ready.is_empty() && self.unsettled.is_empty())
-            || queue.recv_many(&mut ready, usize::MAX).await > 0
-        {
-            if let Err(refusal) = self.one_turn(&mut ready, &mut queue).await {
+        let (mut ready, mut retries, mut next_retry) = (Vec::new(), RETRIES, Instant::now());
+        loop {
+            if ready.is_empty() && self.is_settled() {
+                retries.reset();
+                let Some(next) = queue.recv().await else { return };
+                ready.push(next);
+            } else if ready.is_empty() {
+                ready.extend(timeout_at(next_retry, queue.recv()).await.into_iter().flatten());
+            }
+            let is_retry = Instant::now() >= next_retry;
+            if let Err(refusal) = self.one_turn(&mut ready, &mut queue, is_retry).await {
                 let refusal = self.for_writers(refusal);
                 ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-                ready.drain(..).for_each(|it| it.refuse(refusal.clone()));
-                self.unsettled.iter_mut().for_each(|(group, _)| tell(group, &refusal));
-                self.must_wait = true;
+                ready.drain(..).for_each(|it| it.answer(Err(refusal.clone().into())));
             }
-            if std::mem::take(&mut self.must_wait) {
-                sleep(retries.next_delay()).await;
-            } else {
-                retries.reset();
-                sleep(2 * Turn::POLL).await;
+            if is_retry {
+                next_retry = Instant::now() + retries.next_delay();
             }
+            // A writer's repeat waits for an intent that is in doubt.
+            if !self.in_doubt.is_empty() {
+                next_retry = next_retry.min(Instant::now() + sweep::INTERVAL);
+            }
+            sleep(2 * Turn::POLL).await;
         }
+    }
+
+    fn is_settled(&self) -> bool {
+        let notes = self.store.log.notes();
+        notes.intents().next().is_none() && notes.old_notes().next().is_none()
     }
 
     async fn one_turn(
         &mut self,
         ready: &mut Vec<Ready>,
         queue: &mut mpsc::UnboundedReceiver<Ready>,
+        is_retry: bool,
     ) -> Result<(), Refusal> {
-        self.announcements.end_doubt().await?;
-        let publisher = self.owner.take_turn(&self.store.share, &self.store.area.top).await?;
-        loop {
-            let received = folders::received_into(&self.client, &self.home, &self.store).await?;
-            let is_received = |path: &_| received.as_ref().is_some_and(|it| it.covers(path));
-            ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            let elsewhere = ready.extract_if(.., |it| !is_received(&it.path.key));
-            elsewhere.for_each(|it| it.refuse(Refusal::NotHere));
-            let earlier = self.unsettled.pop_front();
-            self.store.layout.forget_spellings();
-            let Named { landed, folders_in_use } = name_all(one_version_of(ready)).await;
-            self.publish(&*publisher, landed).await;
-            drop(folders_in_use);
-            match earlier {
-                Some((group, Next::Publish)) => {
-                    let revoked = self.revoked_among(&group).await;
-                    let (allowed, ended) = group.into_iter().partition(|it: &Landed| {
-                        is_received(&it.path.key)
-                            && it.unit.iter().all(|unit| !revoked.contains(&unit.cap))
-                    });
-                    self.take_back(ended, Fate::GivenUp).await;
-                    self.publish(&*publisher, allowed).await;
-                }
-                Some((group, Next::TakeBack(fate))) => self.take_back(group, fate).await,
-                None => {}
-            }
-            if self.unsettled.is_empty() || self.must_wait {
-                return Ok(());
+        let area = self.store.area.clone();
+        let publisher = self.owner.take_turn(&area.share, &area.top).await?;
+        self.settle_old_notes().await?;
+        for intent in self.intents() {
+            if is_retry || self.in_doubt.contains_key(&intent.id) {
+                self.settle(&*publisher, intent).await;
             }
         }
+        ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        if ready.is_empty() {
+            return Ok(());
+        }
+        let received = folders::received_into(&self.client, &self.home, &self.store).await?;
+        ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        let is_received =
+            |it: &Ready| it.delivery.paths().all(|path| received.iter().any(|it| it.covers(path)));
+        ready
+            .extract_if(.., |it| !is_received(it))
+            .for_each(|it| it.answer(Err(Refusal::NotHere.into())));
+        let in_doubt = Claims::of(self.paths_in_doubt());
+        let is_held_up = |it: &mut Ready| it.delivery.paths().any(|path| in_doubt.meet(path));
+        ready.extract_if(.., is_held_up).for_each(|it| it.answer(Err(Stop::Busy)));
+
+        let shared = self.hashes(planning::empty_folders(ready)).await?;
+        let all = std::mem::take(ready);
+        self.store.layout.forget_spellings();
+        let (planned, rest) = disk::wait_for(move || Ok(planning::plan(all, &shared))).await?;
+        *ready = rest;
+        let mut groups = vec![planned];
+        while let Some(group) = groups.pop() {
+            groups.extend(
+                self.commit(&*publisher, group).await.into_iter().filter(|it| !it.is_empty()),
+            );
+        }
+        Ok(())
     }
 
-    async fn publish(&mut self, publisher: &dyn Publisher, mut group: Vec<Landed>) {
-        if group.is_empty() {
-            return;
-        }
-        let Unpublished { refusal, blamed } = match self.try_to_publish(publisher, &group).await {
-            Ok(fates) => return self.conclude(group, fates).await,
-            Err(unpublished) => unpublished,
-        };
-        if refusal.is_undecided() {
-            return self.put_off(group, Next::Publish, refusal);
-        } else if !matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) {
-            self.for_writers(refusal);
-            return self.take_back(group, Fate::GivenUp).await;
-        }
-        let (is_alone, is_blamed) = (group.len() == 1, meets_any_of(&blamed));
-        let refused =
-            Vec::from_iter(group.extract_if(.., |it| is_alone || is_blamed(&it.path.key)));
-        let second = group.split_off(if refused.is_empty() { group.len() / 2 } else { 0 });
-        let parts = [second, group].into_iter().filter(|part| !part.is_empty());
-        self.unsettled.extend(parts.map(|part| (part, Next::Publish)));
-        self.take_back(refused, Fate::Refused(refusal)).await;
-    }
-
-    async fn try_to_publish(
+    /// Answers the deliveries, but for the groups that it returns to be tried by themselves.
+    async fn commit(
         &mut self,
         publisher: &dyn Publisher,
-        group: &[Landed],
-    ) -> Result<Vec<Fate>, Unpublished> {
-        let wanted = group.iter().map(|it| (it.path.key.clone(), it.note.clone()));
-        let (store, wanted) = (self.store.clone(), Vec::from_iter(wanted));
-        let there = disk::wait_for(move || store.sync_names(wanted)).await?;
-        let paths = group.iter().filter(|it| there.contains(&it.path.key));
-        let paths = Delivered::from_iter(paths.map(|it| (it.path.key.clone(), it.replaceable)));
-        let published = match Scope::new(Vec::from_iter(there), Vec::new()) {
-            Ok(only) => {
-                self.announcements.end_doubt().await?;
-                let published = publisher.publish(self.announcements.clone(), only, &paths).await?;
-                self.announcements.note_success();
-                published
+        mut group: Vec<Planned>,
+    ) -> Vec<Vec<Planned>> {
+        let Some(batch) = planning::batch_of(&self.store, &group).map(Arc::new) else {
+            answer(group, Ok(()));
+            return Vec::new();
+        };
+        let published = publisher.publish(batch.clone()).await;
+        let intent = self.intents().into_iter().find(|it| it.id == batch.id);
+        let (published, is_done) = match published {
+            Ok(confirm) => (Ok(()), self.place_all(intent.clone(), confirm).await),
+            Err(unpublished) => (Err(unpublished), false),
+        };
+        if let Some(intent) = intent.filter(|_| !is_done) {
+            self.in_doubt.insert(batch.id, Vec::new());
+            if !published.as_ref().is_err_and(|it| it.refusal.is_undecided()) {
+                self.settle(publisher, intent).await;
             }
-            Err(_) => Vec::new(),
-        };
-        let published = HashMap::<_, _>::from_iter(paths.keys().zip(published));
-        let fate = |landed: &Landed| match published.get(&landed.path.key) {
-            None => Fate::Gone,
-            Some(kind) if landed.is(kind.as_ref()) => Fate::Published,
-            Some(_) => {
-                Fate::Refused(Refusal::BadInput("the share keeps something else there".into()))
+        }
+        if let Some(locks) = self.in_doubt.get_mut(&batch.id) {
+            locks.extend(group.iter_mut().flat_map(|it| it.plan.locks.drain(..)));
+            let refusal = published.map_or_else(|it| self.for_writers(it.refusal), |()| unnamed());
+            answer(group, Err(refusal));
+            return Vec::new();
+        }
+        match published {
+            Ok(()) => answer(group, Ok(())),
+            Err(unpublished) => return self.split(group, unpublished).await,
+        }
+        Vec::new()
+    }
+
+    /// False if anything is left to settle.
+    async fn place_all(&self, intent: Option<Arc<Intent>>, confirm: Confirm) -> bool {
+        let store = self.store.clone();
+        let place = move || {
+            let Some(intent) = intent else { return confirm().map(|()| true) };
+            for step in &intent.steps {
+                if !placing::place(&store, step)? {
+                    return Ok(false);
+                }
             }
+            placing::sync(&store, &intent.steps)?;
+            confirm()?;
+            placing::conclude(&store, &intent, &intent.steps, Vec::new()).map(|()| true)
         };
-        Ok(group.iter().map(fate).collect())
+        disk::wait_for(place).await.unwrap_or(false)
     }
 
-    /// A publication that failed or was killed may still have made its version, so the share is asked first.
-    async fn take_back(&mut self, mut group: Vec<Landed>, fate: Fate) {
-        if group.is_empty() {
-            return;
-        }
-        if let Err(refusal) = self.announcements.end_doubt().await {
-            return self.put_off(group, Next::TakeBack(fate), refusal);
-        }
-        group.iter_mut().for_each(|it| it.unit = None);
-        let paths = group.iter().map(|it| it.path.key.clone()).collect();
-        let shared = match self.owner.hashes(&self.store.share, paths).await {
-            Ok(shared) => shared,
-            // A version that the share refuses changes nothing.
-            Err(_) if matches!(fate, Fate::Refused(_)) => Hashes::new(),
-            Err(refusal) => return self.put_off(group, Next::TakeBack(fate), refusal),
-        };
-        let is_shared = |it: &Landed| {
-            it.content.is_some_and(|own| shared.get(&it.path.key) == Some(&Some(own.hash)))
-        };
-        let fates =
-            group.iter().map(|it| if is_shared(it) { Fate::Published } else { fate.clone() });
-        let fates = fates.collect();
-        // It may have been a sync that failed, so not even what the share has is confirmed.
-        let failed = group.iter_mut().filter(|_| matches!(fate, Fate::GivenUp));
-        let failed = Vec::from_iter(failed.filter_map(|it| it.reply.take()));
-        self.conclude(group, fates).await;
-        failed.into_iter().for_each(|reply| drop(reply.send(Err(cannot_publish()))));
-    }
-
-    async fn conclude(&mut self, mut group: Vec<Landed>, fates: Vec<Fate>) {
-        group.iter_mut().for_each(|it| it.unit = None);
-        match settle((self.store.clone(), self.owner.clone()), &group, fates).await {
-            Ok(answers) => {
-                group.into_iter().zip(answers).for_each(|(it, answer)| it.conclude(answer))
+    /// For a group that was not published.
+    async fn split(&self, mut group: Vec<Planned>, unpublished: Unpublished) -> Vec<Vec<Planned>> {
+        let Unpublished { refusal, blamed } = unpublished;
+        let count = group.len();
+        if refusal == Refusal::Revoked || refusal == Refusal::UnknownCapability {
+            let caps = group.iter().map(|it| it.ready.delivery.sender.writer.cap);
+            let mut is_revoked =
+                join_all(caps.map(|it| sweep::is_revoked(&self.client, it))).await.into_iter();
+            let revoked = group.extract_if(.., |_| is_revoked.next() == Some(true) || count == 1);
+            answer(revoked.collect(), Err(Refusal::Revoked));
+        } else if matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) {
+            let blamed = Claims::of(blamed);
+            let fault_of =
+                |it: &Planned| it.ready.delivery.paths().find(|path| blamed.meet(path)).cloned();
+            for refused in group.extract_if(.., |it| count == 1 || fault_of(it).is_some()) {
+                let path = fault_of(&refused).unwrap_or_else(|| refused.ready.delivery.within());
+                tracing::warn!(
+                    "refused the delivery of `{path}` to `{}`: {refusal}",
+                    self.store.area.share
+                );
+                answer(vec![refused], Err(cannot_take(&path)));
             }
-            Err(refusal) => self.put_off(group, Next::TakeBack(Fate::GivenUp), refusal),
+        } else {
+            answer(group, Err(self.for_writers(refusal)));
+            return Vec::new();
+        }
+        let second = group.split_off(if group.len() == count { count / 2 } else { 0 });
+        vec![second, group]
+    }
+
+    /// Ends the doubt about `intent`, unless a fault is in the way.
+    async fn settle(&mut self, publisher: &dyn Publisher, intent: Arc<Intent>) {
+        let id = intent.id;
+        match self.try_to_settle(publisher, intent).await {
+            Ok(()) => _ = self.in_doubt.remove(&id),
+            Err(why) => {
+                tracing::warn!("cannot settle the deliveries to `{}`: {why}", self.store.area.share)
+            }
         }
     }
 
-    /// The group stays apart from new deliveries, as the fault may be with one of its paths.
-    fn put_off(&mut self, mut group: Vec<Landed>, next: Next, refusal: Refusal) {
-        tell(&mut group, &self.for_writers(refusal));
-        self.unsettled.push_back((group, next));
-        self.must_wait = true;
+    async fn try_to_settle(
+        &self,
+        publisher: &dyn Publisher,
+        intent: Arc<Intent>,
+    ) -> Result<(), Refusal> {
+        let (store, owner, own) = (self.store.clone(), self.owner.clone(), intent.clone());
+        if self.in_doubt.contains_key(&intent.id) {
+            // A copy of the request may still be on its way.
+            self.client.revoke_request(intent.request).await?;
+        }
+        let paths =
+            Vec::from_iter(intent.steps.iter().map(|it| (it.path.path().clone(), it.action)));
+        let shared = Arc::new(self.hashes(paths.iter().map(|it| it.0.clone()).collect()).await?);
+        let newest = shared.clone();
+        let Settled { placed, blocked } = disk::wait_for(move || {
+            require_disks(&*owner, &store, paths)?;
+            settling::settle(&store, &own, Some(&newest))
+        })
+        .await?;
+        if blocked == intent.steps {
+            return Ok(());
+        }
+        let in_step = placed.iter().filter(|it| settling::is_in(&shared, &self.store, &intent, it));
+        let in_step = Vec::from_iter(in_step.map(|it| (it.path.path().clone(), it.action)));
+        if !in_step.is_empty() {
+            publisher.record(in_step).await?;
+        }
+        let store = self.store.clone();
+        disk::wait_for(move || placing::conclude(&store, &intent, &placed, blocked)).await
     }
 
-    async fn revoked_among(&self, group: &[Landed]) -> BTreeSet<CapId> {
-        let caps = BTreeSet::from_iter(group.iter().filter_map(|it| Some(it.unit.as_ref()?.cap)));
-        let revoked = join_all(caps.iter().map(|cap| sweep::is_revoked(&self.client, *cap))).await;
-        caps.into_iter()
-            .zip(revoked)
-            .filter_map(|(cap, is_revoked)| is_revoked.then_some(cap))
-            .collect()
+    async fn settle_old_notes(&self) -> Result<(), Refusal> {
+        let notes = Vec::from_iter(self.store.log.notes().old_notes().cloned());
+        if notes.is_empty() {
+            return Ok(());
+        }
+        let shared = self.hashes(notes.iter().map(|it| it.path.clone()).collect()).await?;
+        let (store, owner) = (self.store.clone(), self.owner.clone());
+        disk::wait_for(move || {
+            let paths = notes.into_iter().map(|it| (it.path, Action::Write(it.content)));
+            require_disks(&*owner, &store, paths)?;
+            old_notes::settle(&store, Some(&shared)).map(drop)
+        })
+        .await
+    }
+
+    async fn hashes(&self, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
+        if paths.is_empty() {
+            return Ok(Hashes::new());
+        }
+        self.owner.hashes(&self.store.area.share, paths).await
+    }
+
+    fn intents(&self) -> Vec<Arc<Intent>> {
+        self.store.log.notes().intents().cloned().collect()
+    }
+
+    fn paths_in_doubt(&self) -> Vec<SharePath> {
+        let intents = self.intents();
+        let steps =
+            intents.iter().filter(|it| self.in_doubt.contains_key(&it.id)).flat_map(|it| &it.steps);
+        steps.map(|it| it.path.path().clone()).collect()
     }
 
     /// The owner's reason may name any path of the share, so only its log has that.
     fn for_writers(&self, refusal: Refusal) -> Refusal {
-        tracing::warn!("cannot publish the deliveries to `{}`: {refusal}", self.store.share);
-        if refusal.is_undecided() { refusal } else { cannot_publish() }
+        tracing::warn!("cannot publish the deliveries to `{}`: {refusal}", self.store.area.share);
+        if refusal.is_undecided() || refusal == Refusal::NotHere {
+            return refusal;
+        }
+        let why =
+            "the receiver cannot publish now; put it again later, or ask its owner to see the log";
+        Refusal::Unavailable(why.into())
     }
 }
 
-fn tell(group: &mut [Landed], refusal: &Refusal) {
-    let replies = group.iter_mut().filter_map(|it| it.reply.take());
-    replies.for_each(|reply| drop(reply.send(Err(refusal.clone()))));
+fn answer(group: Vec<Planned>, answer: Result<(), Refusal>) {
+    for Planned { ready, plan } in group {
+        if answer.is_ok() {
+            // From here on, an earlier connection cannot replace them.
+            ready
+                .delivery
+                .paths()
+                .for_each(|path| ready.delivery.sender.arrival.has_delivered(path));
+        }
+        let tally = plan.tally;
+        // First, so that the writer's next delivery finds its files free.
+        drop(plan);
+        ready.answer(answer.clone().map(|()| tally).map_err(Stop::Refused));
+    }
 }
 
-/// Tells whether a path is one of `paths`, or is above or below one.
-fn meets_any_of(paths: &[SharePath]) -> impl Fn(&SharePath) -> bool {
-    let named = BTreeSet::from_iter(paths.iter().map(SharePath::as_str));
-    let above = BTreeSet::from_iter(paths.iter().flat_map(SharePath::lineage));
-    move |path| above.contains(path.as_str()) || path.lineage().any(|it| named.contains(it))
+fn cannot_take(path: &SharePath) -> Refusal {
+    Refusal::BadInput(format!(
+        "the share cannot take `{path}`, as when it has a file there that the receiver's folder lacks; use \
+         another name, or ask its owner to see the log"
+    ))
 }
 
-/// As many as one scope can name.
-fn one_version_of(all: &mut Vec<Ready>) -> Vec<Ready> {
-    let mut bytes = 0;
-    let fits = |it: &&Ready| {
-        bytes += it.path.key.as_str().len();
-        bytes <= limits::SCOPE_BYTES
-    };
-    let count = all.iter().take(limits::SCOPE_ITEMS).take_while(fits).count();
-    all.drain(..count).collect()
+fn unnamed() -> Refusal {
+    let why = "it is published, but the receiver cannot bring its folder up to date; put it again later, or ask \
+               its owner to see the log";
+    Refusal::Unavailable(why.into())
 }

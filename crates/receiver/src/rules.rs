@@ -1,10 +1,9 @@
 //! Decides what a delivery may do at a name. It does no I/O.
 
 use countdown_content::Change;
-use countdown_model::delivery::{Content, Replace};
+use countdown_model::delivery::{Action, Content, Replace};
 use countdown_model::writing::Rights;
-use countdown_model::{Hash, Refusal, Scope, SharePath};
-use serde::{Deserialize, Serialize};
+use countdown_model::{FrameKind, Hash, Refusal, Scope, SharePath};
 
 /// What the receiver's folder has at a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,8 +19,7 @@ pub enum Found {
 /// What a writer asks for at one path, and what entitles it.
 #[derive(Clone, Copy, Debug)]
 pub struct Claim {
-    /// `None` for a folder.
-    pub content: Option<Content>,
+    pub action: Action,
     pub replace: Replace,
     pub rights: Rights,
     /// What the same capability last wrote there.
@@ -31,15 +29,15 @@ pub struct Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Create,
+    /// The file that is there must go.
     Replace,
     /// The path has just that already.
     Repeat,
     Conflict,
 }
 
-/// What a delivery may replace in the share, which the folder may no longer have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+/// What a delivery may replace or delete in the share, which the folder may no longer have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Replaceable {
     Nothing,
     File(Hash),
@@ -53,33 +51,41 @@ impl Replaceable {
             Self::File(hash) => change.replaces(hash),
             Self::AnyFile => true,
         };
-        change.is_an_addition()
-            || (may_replace && change.involves_no_folder() && !change.is_a_deletion())
+        change.is_an_addition() || (may_replace && change.involves_no_folder())
     }
 }
 
 impl Claim {
-    pub fn replaceable(&self) -> Replaceable {
-        if self.rights == Rights::Overwrite && !matches!(self.replace, Replace::Own) {
-            return Replaceable::AnyFile;
+    /// The share must have the very file that was named, and `found` in the folder.
+    pub fn replaceable(&self, found: Found) -> Replaceable {
+        let file =
+            |it: Option<Content>| it.map_or(Replaceable::Nothing, |it| Replaceable::File(it.hash));
+        match (self.replace, found) {
+            (Replace::Any, _) if self.rights == Rights::Overwrite => Replaceable::AnyFile,
+            (Replace::Any | Replace::Own, _) => file(self.own),
+            (_, Found::File(there)) if self.may_replace(there) => file(there),
+            _ => Replaceable::Nothing,
         }
-        self.own.map_or(Replaceable::Nothing, |own| Replaceable::File(own.hash))
     }
 
     /// Whether the verdict depends on the bytes of a file of this size. Others need no hashing.
     pub fn compares(&self, size: u64) -> bool {
-        let is_conditional = matches!(self.replace, Replace::If(_));
-        [self.content, self.own].iter().flatten().any(|it| it.size == size)
-            || (is_conditional && self.rights == Rights::Overwrite)
+        [self.action.content(), self.own].iter().flatten().any(|it| it.size == size)
+            || (self.replace.names_a_hash() && self.rights == Rights::Overwrite)
     }
 
     pub fn verdict(&self, found: Found) -> Verdict {
-        match (self.content, found) {
-            (_, Found::Nothing) if matches!(self.replace, Replace::If(_)) => Verdict::Conflict,
+        match (self.action, found) {
+            (Action::Delete, Found::Nothing) => Verdict::Repeat,
+            (_, Found::Nothing) if self.replace.names_a_hash() => Verdict::Conflict,
             (_, Found::Nothing) => Verdict::Create,
-            (None, Found::Folder) => Verdict::Repeat,
-            (Some(_), Found::File(there)) if there == self.content => Verdict::Repeat,
-            (Some(_), Found::File(there)) if self.may_replace(there) => Verdict::Replace,
+            (Action::MakeFolder, Found::Folder) => Verdict::Repeat,
+            (Action::Write(content), Found::File(there)) if there == Some(content) => {
+                Verdict::Repeat
+            }
+            (Action::Write(_) | Action::Delete, Found::File(there)) if self.may_replace(there) => {
+                Verdict::Replace
+            }
             _ => Verdict::Conflict,
         }
     }
@@ -89,23 +95,54 @@ impl Claim {
     fn may_replace(&self, there: Option<Content>) -> bool {
         let is_own = there.zip(self.own).is_some_and(|(there, own)| there.hash == own.hash);
         let is_entitled = is_own || self.rights == Rights::Overwrite;
+        let starts_with = |start: &[u8]| there.is_some_and(|it| it.hash.0.starts_with(start));
         match self.replace {
+            Replace::Nothing => false,
             Replace::Own => is_own,
-            Replace::If(hash) => is_entitled && there.is_some_and(|it| it.hash == hash),
+            Replace::If(hash) => is_entitled && starts_with(&hash.0),
+            Replace::IfStartsWith(start) => is_entitled && starts_with(&start),
             Replace::Any => is_entitled,
         }
     }
+
+    /// What a writer is told of a conflict at `path`. It says nothing of what is there.
+    pub fn refusal(&self, path: &SharePath) -> Refusal {
+        let may_overwrite = self.rights == Rights::Overwrite;
+        let way_out = match (may_overwrite, self.replace) {
+            (true, Replace::Any) => "use another name",
+            (true, _) => "use another name, or `put --replace`",
+            (false, Replace::Any) => {
+                "--replace needs a grant with --overwrite, so ask an owner for one, or use another name"
+            }
+            (false, _) => "use another name, or `put --replace` under a grant with --overwrite",
+        };
+        Refusal::BadInput(match (self.replace.names_a_hash(), self.action) {
+            (true, _) if may_overwrite => format!(
+                "`{path}` does not have the expected hash, as when someone has changed or deleted it; fetch \
+                 it and redo your change, or use another name"
+            ),
+            (true, _) => format!(
+                "`{path}` does not have the expected hash, or is not this capability's own; use another \
+                 name, or a grant with --overwrite"
+            ),
+            (false, Action::Delete) => format!(
+                "`{path}` is no file, or is not this capability's own; to delete another's, use --replace \
+                 under a grant with --overwrite"
+            ),
+            (false, _) => format!("`{path}` is taken, or a link or file is in its way; {way_out}"),
+        })
+    }
 }
 
-/// Frames are files. Fails if `scope` covers `folder` only by the name of a frame.
-pub fn require_no_frame(folder: &SharePath, scope: &Scope) -> Result<(), Refusal> {
-    let is_by_a_path = || scope.paths().iter().any(|it| folder.is_within(it));
-    if scope.frames().is_empty() || !scope.covers(folder) || is_by_a_path() {
+/// Fails if the writer's `scope` has `path`, or a folder above it, only as the name of a frame. Those are files,
+/// also in a capability from before scopes said so.
+pub fn require_no_frame(path: &SharePath, is_folder: bool, scope: &Scope) -> Result<(), Refusal> {
+    let scope = scope.stated_as(FrameKind::Files)?;
+    let is_covered = if is_folder { scope.covers_all(path) } else { scope.covers(path) };
+    if is_covered {
         return Ok(());
     }
-    Err(Refusal::Denied(format!(
-        "this capability writes frames, and no folder `{folder}`; check --path"
-    )))
+    Err(Refusal::no_frame(&scope.frame_above(path).unwrap_or_else(|| path.clone())))
 }
 
 #[cfg(test)]
@@ -118,22 +155,26 @@ mod tests {
 
     /// Every way to ask for the file `content(1)`.
     fn claims() -> impl Iterator<Item = Claim> {
-        let named = [2, 3].map(|byte| Replace::If(content(byte).hash));
-        let replaces = [Replace::Own, Replace::Any].into_iter().chain(named);
+        let named =
+            [2, 3].map(|it| [Replace::If(content(it).hash), Replace::IfStartsWith([it; 10])]);
+        let replaces =
+            [Replace::Nothing, Replace::Own, Replace::Any].into_iter().chain(named.concat());
         let with_rights = |it| [(it, Rights::Create), (it, Rights::Overwrite)];
         replaces.flat_map(with_rights).flat_map(|(replace, rights)| {
-            let claim = move |own| Claim { content: Some(content(1)), replace, rights, own };
+            let claim =
+                move |own| Claim { action: Action::Write(content(1)), replace, rights, own };
             [None, Some(content(2)), Some(content(3))].map(claim)
         })
     }
 
     #[test]
-    fn anothers_file_is_replaced_only_with_the_right_and_the_wish() {
+    fn anothers_file_is_replaced_or_deleted_only_with_the_right_and_the_wish() {
         let there = content(2);
-        for claim in claims() {
+        for claim in claims().flat_map(|it| [it, Claim { action: Action::Delete, ..it }]) {
             let is_own = claim.own == Some(there);
             let expected = match (claim.replace, claim.rights) {
                 (Replace::If(hash), _) if hash != there.hash => Verdict::Conflict,
+                (Replace::IfStartsWith([3, ..]) | Replace::Nothing, _) => Verdict::Conflict,
                 _ if is_own => Verdict::Replace,
                 (Replace::Own, _) | (_, Rights::Create) => Verdict::Conflict,
                 _ => Verdict::Replace,
@@ -156,8 +197,12 @@ mod tests {
         for claim in claims() {
             assert_eq!(claim.verdict(Found::Obstacle), Verdict::Conflict);
             assert_eq!(claim.verdict(Found::Folder), Verdict::Conflict);
-            assert_eq!(claim.verdict(Found::File(claim.content)), Verdict::Repeat);
-            let folder = Claim { content: None, ..claim };
+            assert_eq!(claim.verdict(Found::File(claim.action.content())), Verdict::Repeat);
+            let deletion = Claim { action: Action::Delete, ..claim };
+            let verdicts =
+                [Found::Nothing, Found::Folder, Found::Obstacle].map(|it| deletion.verdict(it));
+            assert_eq!(verdicts, [Verdict::Repeat, Verdict::Conflict, Verdict::Conflict]);
+            let folder = Claim { action: Action::MakeFolder, ..claim };
             assert_eq!(folder.verdict(Found::File(None)), Verdict::Conflict);
             assert_eq!(folder.verdict(Found::Folder), Verdict::Repeat);
         }

@@ -1,7 +1,7 @@
 //! One writer's connection. Only a piece or two are in memory, so the socket holds back a writer
-//! that is faster than the disk. A file goes on in a task of its own once all of it has come.
+//! that is faster than the disk. A file is synced in a task of its own once all of it has come.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -10,19 +10,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_content::Excludes;
-use countdown_model::delivery::{self, Content, FromReceiver, Replace, ToReceiver};
+use countdown_model::delivery::{self, Action, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Outcome, Refusal, Scope, SharePath, limits};
 use countdown_peer::Writer;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::delivery::{Begun, Delivery, Ready, Sender, Stop, Work};
+use crate::change::Change;
+use crate::delivery::{Delivery, Ready, frames_left};
+use crate::disk;
 use crate::inbox::Inbox;
 use crate::partial::{Part, PartialFiles};
 use crate::rules::require_no_frame;
+use crate::sender::{Sender, Stop};
 use crate::staged::Staged;
 
 /// Whole files of one connection that may wait for their sync. Each is open.
@@ -31,10 +34,12 @@ const LANDING: usize = 32;
 static ALL_LANDING: Semaphore = Semaphore::const_new(8 * LANDING);
 /// A writer that is owed nothing and sends no frame for this long is cut off. So is one that takes no reply.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
+/// So many fit a frame, however long they are.
+const PATHS_PER_FRAME: usize = limits::FRAME_BYTES / (limits::PATH_BYTES + 8);
 
 /// What the share asks of a writer's names, as of its connection's start.
 pub struct Gate {
-    pub inbox: Arc<Inbox<Ready>>,
+    pub inbox: Arc<Inbox>,
     /// The paths that this device receives.
     pub scope: Scope,
     pub excludes: Arc<Excludes>,
@@ -46,15 +51,18 @@ struct Session {
     gate: Result<Gate, Refusal>,
     writer: Arc<Writer>,
     replies: mpsc::Sender<FromReceiver>,
-    partial: PartialFiles<(Ticket, Delivery)>,
+    partial: PartialFiles<(Ticket, Change)>,
     unanswered: Arc<Semaphore>,
     landing: Arc<Semaphore>,
     /// The bytes of short files that are still in memory: at most as many as one piece has.
     unwritten: Arc<Semaphore>,
+    added: Added,
     has_delivered: Arc<AtomicBool>,
     confirmed: Confirmed,
 }
 
+/// The changes that are ready for the next commit.
+type Added = Arc<Mutex<BTreeMap<SharePath, Change>>>;
 /// The files that a connection has delivered.
 type Confirmed = Arc<Mutex<HashSet<AwaitedFile>>>;
 
@@ -62,9 +70,7 @@ type Confirmed = Arc<Mutex<HashSet<AwaitedFile>>>;
 struct Ticket {
     id: u64,
     replies: mpsc::Sender<FromReceiver>,
-    has_delivered: Arc<AtomicBool>,
-    /// The file that it delivers, and where a success is noted.
-    file: Option<(AwaitedFile, Confirmed)>,
+    added: Added,
     _place: OwnedSemaphorePermit,
 }
 
@@ -83,6 +89,7 @@ pub async fn run(
             unanswered: Arc::new(Semaphore::new(delivery::UNANSWERED)),
             landing: Arc::new(Semaphore::new(LANDING)),
             unwritten: Arc::new(Semaphore::new(delivery::PIECE_BYTES as usize)),
+            added: Arc::default(),
             has_delivered: Arc::default(),
             confirmed: Arc::default(),
         };
@@ -143,56 +150,60 @@ impl Session {
         let (message, piece) = decode(&frame)?;
         let piece = frame.slice(frame.len() - piece.len()..);
         match message {
-            ToReceiver::File { id, path, content, replace } => {
-                let file = AwaitedFile::new(path.clone(), content.size, content.hash);
-                let ticket =
-                    Ticket { file: Some((file, self.confirmed.clone())), ..self.ticket(id).await };
-                self.on_file(ticket, (path, content, replace), piece).await?;
+            ToReceiver::Add { id, path, action, replace } => {
+                self.on_add(self.ticket(id).await, (path, action, replace), piece).await?;
             }
             ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
-            ToReceiver::Folder { id, path } => {
-                let ticket = self.ticket(id).await;
-                match self.admit(path, None, Replace::Own) {
-                    Ok(folder) => ticket.answer_later(folder.make_folder()),
-                    Err(refusal) => ticket.answer(Err(refusal.into())).await,
+            ToReceiver::ListLeft { id } => self.ticket(id).await.answer_later(self.list_left(id)),
+            ToReceiver::Commit { id, changes, message } => {
+                let added = std::mem::take(&mut *self.added.lock());
+                if added.is_empty() || added.len() as u64 != changes {
+                    return Err(misuse("it commits other changes than those that are ready"));
                 }
+                self.ticket(id).await.answer_later(self.commit(id, added, message));
             }
             // Only a success allows the next, so a wrong guess at what the share has costs a unit.
             ToReceiver::AwaitMirrors { id, files } if self.has_delivered.swap(false, Relaxed) => {
-                self.ticket(id).await.answer_later(self.await_mirrors(files));
+                self.ticket(id).await.answer_later(self.await_mirrors(id, files));
             }
             ToReceiver::AwaitMirrors { .. } => return Err(misuse("it has delivered nothing")),
         }
         Ok(())
     }
 
-    async fn on_file(
+    async fn on_add(
         &mut self,
         ticket: Ticket,
-        (path, content, replace): (SharePath, Content, Replace),
+        (path, action, replace): (Spelled, Action, Replace),
         first: Bytes,
     ) -> io::Result<()> {
-        let is_long = content.size > delivery::PIECE_BYTES;
-        if first.len() != content.piece_at(0) {
+        let is_long = action.content().is_some_and(|it| it.size > delivery::PIECE_BYTES);
+        if first.len() != action.content().map_or(0, |it| it.piece_at(0)) {
             return Err(misuse("a first piece has the wrong length"));
         } else if is_long && self.partial.count() >= delivery::PARTIAL_FILES {
             return Err(misuse("too many files lack pieces"));
+        } else if self.added.lock().len() >= delivery::CHANGES {
+            return Err(misuse("a delivery has too many changes"));
         }
-        match self.admit(path, Some(content), replace) {
+        match self.admit(path, action, replace) {
             Err(refusal) => ticket.answer(Err(refusal.into())).await,
-            Ok(file) if is_long => self.begin_long(ticket, file, content, first).await,
-            Ok(mut file) => {
+            Ok(mut change) if is_long => match change.begin(first).await {
+                Ok(Some(staged)) => {
+                    let more = FromReceiver::More { id: ticket.id, offset: staged.length };
+                    self.replies.send(more).await.ok();
+                    self.go_on(ticket, change, staged).await;
+                }
+                begun => ticket.add(begun.map(|_| change)).await,
+            },
+            Ok(mut change) => {
                 let turn = self.turn_to_land().await;
                 let room = self.unwritten.clone().acquire_many_owned(first.len() as u32).await;
-                ticket.answer_later(async move {
-                    let begun = file.begin(content, first).await;
+                ticket.add_later(async move {
+                    let begun = change.begin(first).await;
                     drop(room);
                     match begun? {
-                        Begun::Staged(staged) => file.land(staged, turn).await,
-                        Begun::Repeat(path) => {
-                            drop(turn);
-                            file.deliver(path, Work::Repeat).await
-                        }
+                        Some(staged) => change.seal(staged, turn).await,
+                        None => Ok(change),
                     }
                 });
             }
@@ -200,54 +211,79 @@ impl Session {
         Ok(())
     }
 
-    async fn begin_long(
-        &mut self,
-        ticket: Ticket,
-        mut file: Delivery,
-        content: Content,
-        first: Bytes,
-    ) {
-        match file.begin(content, first).await {
-            Err(stop) => ticket.answer(Err(stop)).await,
-            Ok(Begun::Repeat(path)) => {
-                ticket.answer_later(file.deliver(path, Work::Repeat));
-            }
-            Ok(Begun::Staged(staged)) => {
-                let more = FromReceiver::More { id: ticket.id, offset: staged.length };
-                self.replies.send(more).await.ok();
-                self.go_on(ticket, file, staged).await;
-            }
-        }
-    }
-
     async fn on_piece(&mut self, id: u64, piece: Bytes) -> io::Result<()> {
         // Pieces of a file that was refused may still be on their way.
-        let Some(((ticket, mut file), part)) = self.partial.remove(id) else { return Ok(()) };
+        let Some(((ticket, mut change), part)) = self.partial.remove(id) else { return Ok(()) };
         let staged = match part {
-            Part::Open(staged) => staged,
-            Part::Closed(closed) => match file.reopen(closed).await {
-                Ok(staged) => staged,
-                Err(stop) => {
-                    ticket.answer(Err(stop)).await;
-                    return Ok(());
-                }
-            },
+            Part::Open(staged) => Ok(staged),
+            Part::Closed(closed) => {
+                let store = change.sender.store.clone();
+                let opened = disk::wait_for(move || closed.open(&store)).await;
+                opened.map_err(Stop::from).and_then(|it| it.map(Box::new).ok_or(Stop::Busy))
+            }
         };
-        if piece.len() != staged.next_piece() {
-            return Err(misuse("a piece has the wrong length"));
-        }
-        match file.append(staged, piece).await {
-            Ok(staged) => self.go_on(ticket, file, staged).await,
+        let appended = match staged {
+            Ok(staged) if piece.len() != staged.next_piece() => {
+                return Err(misuse("a piece has the wrong length"));
+            }
+            Ok(staged) => change.append(staged, piece).await,
+            Err(stop) => Err(stop),
+        };
+        match appended {
+            Ok(staged) => self.go_on(ticket, change, staged).await,
             Err(stop) => ticket.answer(Err(stop)).await,
         }
         Ok(())
     }
 
-    async fn go_on(&mut self, ticket: Ticket, file: Delivery, staged: Box<Staged>) {
+    async fn go_on(&mut self, ticket: Ticket, change: Change, staged: Box<Staged>) {
         if staged.next_piece() > 0 {
-            self.partial.insert(ticket.id, (ticket, file), staged);
+            self.partial.insert(ticket.id, (ticket, change), staged);
         } else {
-            ticket.answer_later(file.land(staged, self.turn_to_land().await));
+            ticket.add_later(change.seal(staged, self.turn_to_land().await));
+        }
+    }
+
+    fn list_left(&self, id: u64) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
+        let (sender, replies) = (self.gate().map(|it| it.sender.clone()), self.replies.clone());
+        let changes = outline(&self.added.lock());
+        async move {
+            let sender = sender?;
+            sender.pay_for_an_answer().await?;
+            tell_left(id, sender, changes, &replies).await?;
+            Ok(FromReceiver::Done { id })
+        }
+    }
+
+    fn commit(
+        &self,
+        id: u64,
+        added: BTreeMap<SharePath, Change>,
+        message: String,
+    ) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
+        let gate = self.gate().map(|it| (it.sender.clone(), it.inbox.publishing.clone()));
+        let (replies, confirmed) = (self.replies.clone(), self.confirmed.clone());
+        let (has_delivered, changes) = (self.has_delivered.clone(), outline(&added));
+        async move {
+            let ((sender, publishing), (reply, replied)) = (gate?, oneshot::channel());
+            delivery::require_short_message(&message)?;
+            let delivery = Delivery::new(sender.clone(), added, message)?.prepare().await?;
+            publishing.send(Ready { delivery, reply }).ok();
+            let answer = replied.await.map_err(|_| Refusal::NoPeer)?;
+            if matches!(&answer, Err(Stop::Refused(why)) if why.outcome() == Outcome::BadInput) {
+                sender.pay_for_an_answer().await?;
+            }
+            let tally = answer?;
+            let file = |(path, action): &(SharePath, Action)| {
+                action.content().map(|it| AwaitedFile::new(path.clone(), it.size, it.hash))
+            };
+            confirmed.lock().extend(changes.iter().filter_map(file));
+            has_delivered.store(true, Relaxed);
+            if tally.replaced + tally.unchanged > 0 {
+                // The delivery stands without the list.
+                tell_left(id, sender, changes, &replies).await.ok();
+            }
+            Ok(FromReceiver::Committed { id, unchanged: tally.unchanged, deleted: tally.deleted })
         }
     }
 
@@ -262,49 +298,47 @@ impl Session {
     /// A file that came over an earlier connection must be in the newest version, and the writer's paths.
     fn await_mirrors(
         &self,
+        id: u64,
         files: Vec<AwaitedFile>,
-    ) -> impl Future<Output = Result<bool, Stop>> + use<> {
+    ) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
+        let has_delivered = self.has_delivered.clone();
         let (inbox, writer, confirmed) =
             (self.gate().map(|it| it.inbox.clone()), self.writer.clone(), self.confirmed.lock());
         let earlier = Vec::from_iter(files.iter().filter(|it| !confirmed.contains(it)).cloned());
         async move {
             let inbox = inbox?;
             for AwaitedFile { path, hash, .. } in earlier {
-                delivery::require_writable(&path, &writer.terms.scope)?;
+                delivery::require_writable(&(&path).into(), &writer.terms.scope)?;
                 if inbox.hashes.submit(path.clone()).await?.get(&path) != Some(&Some(hash)) {
                     let why = format!("`{path}` was replaced before the mirrors confirmed it");
                     return Err(Refusal::Unavailable(why).into());
                 }
             }
-            Ok(inbox.await_mirrors(files).await.map(|()| false)?)
+            inbox.await_mirrors(files).await?;
+            has_delivered.store(true, Relaxed);
+            Ok(FromReceiver::Done { id })
         }
     }
 
     /// Judges a name by all that needs no look at the folder.
-    fn admit(
-        &self,
-        path: SharePath,
-        content: Option<Content>,
-        replace: Replace,
-    ) -> Result<Delivery, Refusal> {
-        delivery::require_writable(&path, &self.writer.terms.scope)?;
-        let last_folder = if content.is_some() { path.parent() } else { Some(path.clone()) };
-        last_folder.map_or(Ok(()), |it| require_no_frame(&it, &self.writer.terms.scope))?;
-        let Gate { inbox, scope, excludes, sender } = self.gate()?;
-        if !scope.covers(&path) {
+    fn admit(&self, spelled: Spelled, action: Action, replace: Replace) -> Result<Change, Refusal> {
+        delivery::require_writable(&spelled, &self.writer.terms.scope)?;
+        let (path, is_folder) = (spelled.path(), action == Action::MakeFolder);
+        require_no_frame(path, is_folder, &self.writer.terms.scope)?;
+        let Gate { scope, excludes, sender, .. } = self.gate()?;
+        if !scope.covers(path) {
             return Err(Refusal::NotHere);
         }
-        if excludes.hide(&path, content.is_none()) {
+        if excludes.hide(path, is_folder) {
             let why = format!("the share leaves out `{path}`; give it another name");
             return Err(Refusal::BadInput(why));
         }
-        let from = (inbox.clone(), self.writer.clone(), sender.clone());
-        Ok(Delivery::new(from, path, content, replace))
+        Ok(Change::new(sender.clone(), spelled, action, replace))
     }
 
     async fn ticket(&self, id: u64) -> Ticket {
-        let (replies, has_delivered) = (self.replies.clone(), self.has_delivered.clone());
-        Ticket { id, replies, has_delivered, file: None, _place: turn(&self.unanswered).await }
+        let (replies, added) = (self.replies.clone(), self.added.clone());
+        Ticket { id, replies, added, _place: turn(&self.unanswered).await }
     }
 
     /// Whether the writer may be waiting for an answer, with no piece left to send.
@@ -314,24 +348,46 @@ impl Session {
 }
 
 impl Ticket {
-    async fn answer(self, is_new: Result<bool, Stop>) {
-        let id = self.id;
-        if let Some((file, confirmed)) = self.file.filter(|_| is_new.is_ok()) {
-            confirmed.lock().insert(file);
-        }
-        self.has_delivered.fetch_or(is_new.is_ok(), Relaxed);
-        let reply = match is_new {
-            Ok(is_new) => FromReceiver::Done { id, is_new },
-            Err(Stop::Busy) => FromReceiver::Busy { id },
-            Err(Stop::Refused(refusal)) => FromReceiver::Refused { id, refusal },
-        };
+    async fn answer(self, answer: Result<FromReceiver, Stop>) {
+        let reply = answer.unwrap_or_else(|stop| match stop {
+            Stop::Busy => FromReceiver::Busy { id: self.id },
+            Stop::Refused(refusal) => FromReceiver::Refused { id: self.id, refusal },
+        });
         self.replies.send(reply).await.ok();
     }
 
-    /// The work goes on if the writer hangs up, so that no file is left renamed and unpublished.
-    fn answer_later(self, work: impl Future<Output = Result<bool, Stop>> + Send + 'static) {
+    /// The work goes on if the writer hangs up.
+    fn answer_later(self, work: impl Future<Output = Result<FromReceiver, Stop>> + Send + 'static) {
         tokio::spawn(async move { self.answer(work.await).await });
     }
+
+    async fn add(self, change: Result<Change, Stop>) {
+        let added = change.map(|it| _ = self.added.lock().insert(it.path.path().clone(), it));
+        let id = self.id;
+        self.answer(added.map(|()| FromReceiver::Done { id })).await;
+    }
+
+    fn add_later(self, work: impl Future<Output = Result<Change, Stop>> + Send + 'static) {
+        tokio::spawn(async move { self.add(work.await).await });
+    }
+}
+
+fn outline(changes: &BTreeMap<SharePath, Change>) -> Vec<(SharePath, Action)> {
+    changes.iter().map(|(path, change)| (path.clone(), change.action)).collect()
+}
+
+async fn tell_left(
+    id: u64,
+    sender: Arc<Sender>,
+    changes: Vec<(SharePath, Action)>,
+    replies: &mpsc::Sender<FromReceiver>,
+) -> Result<(), Refusal> {
+    for paths in
+        disk::wait_for(move || frames_left(&sender, &changes)).await?.chunks(PATHS_PER_FRAME)
+    {
+        replies.send(FromReceiver::Left { id, paths: paths.into() }).await.ok();
+    }
+    Ok(())
 }
 
 async fn turn(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {

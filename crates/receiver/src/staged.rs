@@ -1,19 +1,25 @@
-//! A file on its way in. Its name comes from what it will be, so a repeat finds it and goes on.
+//! A file on its way in, under its [hidden](crate::hidden) name.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 
+use countdown_host::durable;
+use countdown_model::Hash;
 use countdown_model::delivery::{Content, PIECE_BYTES};
-use countdown_model::{CapId, Hash, SharePath};
+use rustix::fs::{Mode, OFlags};
 
-use crate::area::Area;
+use crate::hidden::Hidden;
 use crate::locks::Lock;
+use crate::spot::{Spot, hash_of};
+use crate::store::Store;
 
-/// Its lock keeps every other connection from writing to it once it is verified.
+/// Its lock keeps every other connection from writing to it.
 pub struct Staged {
-    pub place: Lock<PathBuf>,
+    store: Arc<Store>,
+    place: Hidden,
+    _lock: Lock<String>,
     file: File,
     content: Content,
     pub length: u64,
@@ -23,89 +29,60 @@ pub struct Staged {
 
 /// A file that lacks pieces, and is closed and unlocked until the next comes.
 pub struct Closed {
-    pub place: PathBuf,
+    place: Hidden,
     content: Content,
     length: u64,
 }
 
 impl Closed {
     /// `None` if another connection has gone on with the file.
-    pub fn open(self, place: Lock<PathBuf>, is_private: bool) -> io::Result<Option<Staged>> {
-        if !place.key.exists() {
-            return Ok(None);
+    pub fn open(self, store: &Arc<Store>) -> io::Result<Option<Staged>> {
+        let Some(lock) = store.staged.try_lock(&self.place.name) else { return Ok(None) };
+        match Staged::open(store, (self.place, lock), self.content, OFlags::empty()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            staged => Ok(Some(staged?).filter(|it| it.length == self.length)),
         }
-        Ok(Some(Staged::open(place, self.content, is_private)?)
-            .filter(|it| it.length == self.length))
     }
 }
 
 impl Staged {
-    /// From here on the file counts as resumed, so only the disk's bytes will prove it whole.
-    pub fn close(self) -> Closed {
-        Closed { place: self.place.key.clone(), content: self.content, length: self.length }
-    }
-
-    pub fn place_of(area: &Area, cap: CapId, path: &SharePath, content: Content) -> PathBuf {
-        area.staging(cap).join(Self::name_of(path, content))
-    }
-
-    pub fn name_of(path: &SharePath, content: Content) -> String {
-        let key = serde_json::to_vec(&(path, content)).expect("it is plain data");
-        blake3::hash(&key).to_hex()[..32].into()
-    }
-
-    /// Fails at once if the disk has no room for the rest. No other user can reach a file that `is_private`.
-    pub fn open(place: Lock<PathBuf>, content: Content, is_private: bool) -> io::Result<Self> {
-        let found = fs::metadata(&place.key).ok();
-        // Where a move takes a link and an unlink, a kill can leave both names.
-        if found.as_ref().is_some_and(|it| it.nlink() > 1) {
-            fs::remove_file(&place.key)?;
-        }
-        let length = match found.filter(|it| it.nlink() == 1).map_or(0, |it| it.len()) {
+    /// `flags` say whether to create it. Fails at once if the disk has no room for the rest.
+    pub fn open(
+        store: &Arc<Store>,
+        (place, _lock): (Hidden, Lock<String>),
+        content: Content,
+        flags: OFlags,
+    ) -> io::Result<Self> {
+        let folder = store.layout.open(&place.folder)?;
+        let flags = flags | OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let mode = Mode::from_raw_mode(if content.executable { 0o777 } else { 0o666 });
+        let file = File::from(rustix::fs::openat(&folder, &place.name, flags, mode)?);
+        let found = file.metadata()?;
+        let length = match found.len() {
             whole if whole == content.size => whole,
             part => part.min(content.size) / PIECE_BYTES * PIECE_BYTES,
         };
-        let folder = place.key.parent().expect("it is in an area");
-        let disk = rustix::fs::statvfs(folder.parent().expect("so is its folder"))?;
+        let hasher = (found.len() == 0).then(blake3::Hasher::new);
+        let staged = Self { store: store.clone(), place, _lock, file, content, length, hasher };
+        // Another user of the folder may have linked one of the receiver's files here.
+        if !found.is_file() || (found.nlink() > 1 && length < content.size) {
+            staged.delete();
+            return Err(ErrorKind::NotFound.into());
+        }
+        let disk = rustix::fs::fstatvfs(&folder)?;
         if disk.f_blocks > 0 && content.size - length > disk.f_bavail.saturating_mul(disk.f_frsize)
         {
+            if found.len() == 0 {
+                staged.delete();
+            }
             return Err(ErrorKind::StorageFull.into());
         }
-        let mut options = File::options();
-        options.read(true).write(true).create(true);
-        options.mode(if content.executable { 0o777 } else { 0o666 });
-        let file = loop {
-            match options.open(&place.key) {
-                // The sweep removes a folder whenever it is empty.
-                Err(error) if error.kind() == ErrorKind::NotFound => match fs::create_dir(folder) {
-                    Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                    _ => {}
-                },
-                file => break file?,
-            }
-        };
-        close_if(is_private, folder);
-        Ok(Self { place, file, content, length, hasher: (length == 0).then(blake3::Hasher::new) })
+        Ok(staged)
     }
 
-    /// Makes the whole file at `from` the one that is staged at `place`.
-    pub fn take_in(from: &Path, place: &Lock<PathBuf>, is_private: bool) -> io::Result<()> {
-        let folder = place.key.parent().expect("it is in an area");
-        fs::create_dir(folder).ok();
-        close_if(is_private, folder);
-        fs::rename(from, &place.key)
-    }
-
-    /// [`Self::take_in`] for a file that no rename brings to `place`.
-    pub fn copy_in(
-        from: &Path,
-        place: Lock<PathBuf>,
-        content: Content,
-        is_private: bool,
-    ) -> io::Result<()> {
-        let mut copy = Self::open(place, content, is_private)?;
-        io::copy(&mut File::open(from)?, &mut copy.file).inspect_err(|_| copy.delete())?;
-        fs::remove_file(from)
+    /// From here on the file counts as resumed, so only the disk's bytes will prove it whole.
+    pub fn close(self) -> Closed {
+        Closed { place: self.place, content: self.content, length: self.length }
     }
 
     /// The length of the piece that it needs next, or 0 if it is whole.
@@ -120,45 +97,35 @@ impl Staged {
     /// A failure deletes the file, which gives a full disk its room back.
     pub fn append(&mut self, piece: &[u8]) -> io::Result<()> {
         self.file.write_all_at(piece, self.length).inspect_err(|_| self.delete())?;
-        countdown_host::durable::start_writing(&self.file, self.length, piece.len());
-        self.hasher.as_mut().map(|hasher| hasher.update(piece));
+        durable::start_writing(&self.file, self.length, piece.len());
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(piece);
+        }
         self.length += piece.len() as u64;
         Ok(())
     }
 
-    /// Syncs and closes a whole file, and gives its status. One that does not match its hash is deleted.
-    pub fn seal(self) -> io::Result<Option<(Lock<PathBuf>, fs::Metadata)>> {
-        let verify = || -> io::Result<bool> {
-            let hash = match &self.hasher {
-                Some(hasher) => self.file.sync_all().map(|()| Hash(hasher.finalize().into()))?,
-                // The earlier try may have seen a sync fail, so only the disk's bytes count.
-                None => countdown_host::durable::settle(&self.file)
-                    .and_then(|()| hash_of(&self.file))?,
-            };
-            Ok(hash == self.content.hash)
+    /// Syncs and closes a whole file. One that does not match its hash is deleted.
+    pub fn seal(self) -> io::Result<Option<Hidden>> {
+        let hash = match &self.hasher {
+            Some(hasher) => {
+                self.file.sync_all().inspect_err(|_| self.delete())?;
+                Hash(hasher.finalize().into())
+            }
+            // The earlier try may have seen a sync fail, so only the disk's bytes count.
+            None => match durable::settle(&self.file).and_then(|()| hash_of(&self.file)) {
+                Err(error) if durable::is_lost(&error) => Hash::default(),
+                hash => hash?,
+            },
         };
-        if !verify().inspect_err(|_| self.delete())? {
+        if hash != self.content.hash {
             self.delete();
             return Ok(None);
         }
-        drop(self.file);
-        let status = fs::metadata(&self.place.key)?;
-        Ok(Some((self.place, status)))
+        Ok(Some(self.place))
     }
 
     fn delete(&self) {
-        fs::remove_file(&self.place.key).ok();
+        Spot::of_hidden(&self.store.layout, &self.place).and_then(|it| it.remove_file()).ok();
     }
-}
-
-/// Shuts other users out of `folder`. A disk that keeps no modes has no private folder either.
-fn close_if(is_private: bool, folder: &Path) {
-    if is_private {
-        fs::set_permissions(folder, fs::Permissions::from_mode(0o700)).ok();
-    }
-}
-
-/// Reads from the file's position to its end.
-pub fn hash_of(file: &File) -> io::Result<Hash> {
-    Ok(Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()))
 }

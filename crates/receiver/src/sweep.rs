@@ -1,33 +1,35 @@
 //! Forgets revoked capabilities: their staged files, and which files were their own.
 
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_model::query::CapState;
 use countdown_model::{CapId, Refusal};
+use rustix::fs::{AtFlags, unlinkat};
 
-use crate::inbox::Inbox;
+use crate::hidden::is_staged_by;
 use crate::notes::Entry;
+use crate::spot::names_in;
+use crate::store::Store;
 use crate::{disk, disowned};
 
 pub const INTERVAL: Duration = Duration::from_secs(2);
 /// The most capabilities of each kind that one round asks the grantors about.
 const QUESTIONS: usize = 16;
 
-pub async fn once<T>(inbox: &Inbox<T>, client: &Client, round: usize) {
-    let area = inbox.store.area.clone();
-    let mut stagers = disk::wait_for(move || Ok(area.stagers())).await.unwrap_or_default();
-    stagers.sort_unstable();
-    let writers = Vec::from_iter(inbox.store.log.notes().writers());
-    for cap in slice(&stagers, round).chain(slice(&writers, round)) {
+pub async fn once(store: &Arc<Store>, client: &Client, round: usize) {
+    let writers = BTreeSet::from_iter(store.log.notes().writers());
+    // Those that have never committed come round sooner, as all that they sent is still staged.
+    let mut others = BTreeSet::from_iter(store.log.notes().stagers());
+    others.extend(store.paid_folders.lock().keys());
+    others.extend(store.old_stagings.iter().map(|it| it.0));
+    for cap in slice(&(&others - &writers), round).into_iter().chain(slice(&writers, round)) {
         if is_revoked(client, cap).await {
-            let area = inbox.store.area.clone();
-            let delete = move || {
-                area.delete_staged(cap);
-                disowned::forget(&area, cap);
-            };
-            tokio::task::spawn_blocking(delete).await.ok();
-            inbox.log.submit(Entry::Revoked(cap)).await.ok();
+            let store = store.clone();
+            disk::wait_for(move || forget(&store, cap)).await.ok();
         }
     }
 }
@@ -40,7 +42,37 @@ pub async fn is_revoked(client: &Client, cap: CapId) -> bool {
     }
 }
 
-fn slice(all: &[CapId], round: usize) -> impl Iterator<Item = CapId> {
-    let mut slices = all.chunks(QUESTIONS);
-    slices.nth(round % slices.len().max(1)).into_iter().flatten().copied()
+/// The group accepts no more of a revoked capability. So a version has one of its staged files only if the log
+/// has a step for that by now.
+fn forget(store: &Store, cap: CapId) -> io::Result<()> {
+    let has_steps = store.log.notes().steps().any(|it| it.cap == cap);
+    if has_steps || store.log.notes().old_notes().next().is_some() || !store.area.exists() {
+        return Ok(());
+    }
+    for (_, old) in store.old_stagings.iter().filter(|it| it.0 == cap) {
+        std::fs::remove_dir_all(old).ok();
+    }
+    store.paid_folders.lock().remove(&cap);
+    let folders = store.log.notes().folders_staged_in(cap).cloned();
+    if folders.is_none() && store.log.notes().writers().all(|it| it != cap) {
+        return Ok(());
+    }
+    let delete_staged = || {
+        for folder in folders.iter().flatten().flat_map(|it| store.layout.open(it)) {
+            for name in names_in(&folder).iter().flatten().filter(|it| is_staged_by(it, cap)) {
+                unlinkat(&folder, name, AtFlags::empty()).ok();
+            }
+        }
+    };
+    delete_staged();
+    disowned::forget(&store.area, cap);
+    store.log.record(vec![Entry::Revoked(cap)])?;
+    // The last units of its window may have made more.
+    delete_staged();
+    Ok(())
+}
+
+fn slice(all: &BTreeSet<CapId>, round: usize) -> Vec<CapId> {
+    let first = round % all.len().div_ceil(QUESTIONS).max(1) * QUESTIONS;
+    all.iter().skip(first).take(QUESTIONS).copied().collect()
 }

@@ -8,6 +8,7 @@ use countdown_content::{Library, Shared};
 use countdown_mirror::{OtherOffers, ShareRecords, check_former_copy, offer};
 use countdown_model::Refusal;
 use countdown_model::excludes::Basis;
+use countdown_receiver::Batch;
 use tokio::task::block_in_place;
 
 use super::Share;
@@ -25,10 +26,14 @@ impl Share {
         library: &Library,
         start: &Start,
         shared: &Shared,
-        replaced: Vec<u64>,
+        (replaced, delivered): (Vec<u64>, Option<&Batch>),
     ) -> Result<OtherOffers> {
         let (name, version) = (&self.name, shared.version);
-        let note = || block_in_place(|| library.note(name, proposal(shared)));
+        // The folder has a delivery's files only after the commit.
+        let note = || match delivered {
+            Some(_) => Ok(()),
+            None => block_in_place(|| library.note(name, proposal(shared))),
+        };
         let bind = async |id| {
             ShareRecords::new(&context.home).record(client, name, id, start.creator()).await?;
             library.bind(name, version.root, id).map_err(Refusal::from)
@@ -38,11 +43,17 @@ impl Share {
         let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
         let announcement =
             Announcement { share: name.clone(), basis, version, excludes, has_only_part, replaced };
-        let request = match &self.announcements {
-            Some(announcements) => Some(announcements.next().await?),
-            None => None,
+        let intend =
+            |batch: &Batch| block_in_place(|| batch.intend(&proposal(shared).merge.changes));
+        let request = delivered.map(intend).transpose()?;
+        let publish = async {
+            match request.zip(delivered) {
+                Some((request, batch)) => {
+                    client.commit(request, announcement, batch.deliveries.clone()).await
+                }
+                None => client.announce(announcement).await,
+            }
         };
-        let publish = client.announce_as(request, announcement);
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
             note()?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::bail;
 use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
-use countdown_receiver::{Delivered, Replaceable};
+use countdown_receiver::Batch;
 
 use super::ignore_texts::as_meant;
 use super::start::Start;
@@ -145,24 +145,22 @@ impl std::error::Error for Undeliverable {}
 
 /// A writer must not start a share that has ended. Nor may it remove from the share what it has no right
 /// to, where the owner has changed the folder and not shared that.
-pub(super) fn require_writers_rights(
+pub(super) fn require_whole_delivery(
     start: &Start,
-    proposal: &Proposal,
-    delivered: &Delivered,
-) -> Result<(), Undeliverable> {
+    (version, proposal): (&Catalog, &Proposal),
+    delivered: &Batch,
+) -> anyhow::Result<()> {
     if start.live().is_none() || proposal.is_fresh {
         let refusal = Refusal::BadInput("the share must first be shared from this folder".into());
-        return Err(Undeliverable { refusal, blamed: delivered.keys().cloned().collect() });
+        bail!(Undeliverable { refusal, blamed: delivered.overlay.scope().paths().into() });
     }
-    let replaceable = |path| *delivered.get(path).unwrap_or(&Replaceable::Nothing);
-    let forbidden = proposal.merge.changes.iter().filter(|it| !replaceable(&it.path).allows(it));
-    let blamed = Vec::from_iter(forbidden.map(|it| it.path.clone()));
+    let blamed = delivered.faults(version, &proposal.merge.changes)?;
     if blamed.is_empty() {
         return Ok(());
     }
     let refusal = Refusal::BadInput(format!(
-        "it would remove the share's {}, which the folder has changed; share that first",
+        "the folder and the share differ at {}; share the folder's change first, or fetch the share's",
         named(&blamed)
     ));
-    Err(Undeliverable { refusal, blamed })
+    bail!(Undeliverable { refusal, blamed })
 }

@@ -1,17 +1,17 @@
-//! Publishes what writers have delivered, as `share --path` would, but under the published excludes.
+//! Publishes what writers have staged, as `share --path` would once it had its names, but under the published excludes.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_content::{Excludes, Kind, Library, LibraryError};
+use countdown_content::{Excludes, Library, LibraryError};
 use countdown_mirror::{Awaited, find_unmirrored, nudge};
+use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Name, Refusal, Scope, SharePath};
-use countdown_receiver::{
-    Announcements, Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished,
-};
+use countdown_model::{Name, Refusal, SharePath};
+use countdown_receiver::{Batch, Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
 use futures::future::join_all;
 use tokio::runtime::Handle;
@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 use super::Share;
 use super::changes::Undeliverable;
 use super::hashes::newest_hashes;
-use super::round::Round;
+use super::round::{Round, proposal};
 use super::turn::PublishingTurn;
 use crate::context::Context;
 
@@ -87,49 +87,60 @@ struct InTurn {
 
 #[async_trait]
 impl Publisher for InTurn {
-    async fn publish(
-        &self,
-        announcements: Arc<Announcements>,
-        only: Scope,
-        paths: &Delivered,
-    ) -> Result<Vec<Option<Kind>>, Unpublished> {
-        let (owner, turn, delivered) =
-            (self.owner.clone(), Some(self.turn.clone()), Some(paths.clone()));
-        let paths = Vec::from_iter(paths.keys().cloned());
-        let share = Share {
-            announcements: Some(announcements),
-            ..Share::of_deliveries(&self.share, &self.folder, &paths)
-        };
+    async fn publish(&self, batch: Arc<Batch>) -> Result<Confirm, Unpublished> {
+        let (owner, turn) = (self.owner.clone(), Some(self.turn.clone()));
+        let (overlay, only) = (batch.overlay.clone(), batch.overlay.scope().clone());
+        let share = Share::of_deliveries(&self.share, &self.folder, only.paths());
         on_a_thread(async move || {
-            let Deliveries { context, client, library } = &owner;
-            let round = Round { only: Some(only.clone()), delivered, turn, ..Round::default() };
-            let published = share.publish_quietly(context, client, library, &round).await;
+            let Deliveries { context, client, library } = owner;
+            let round = Round {
+                only: Some(only.clone()),
+                delivered: Some(batch),
+                turn,
+                ..Round::default()
+            };
+            let published = share.publish_quietly(&context, &client, &library, &round).await;
             if published.is_err() {
                 // A damaged record is bad input to `share`, but no fault of a writer's.
-                let read = library.require_record(
-                    &share.name,
-                    &share.folder,
-                    client.group().roster().group,
-                    &only,
-                );
-                read.map_err(|it| {
+                let group = client.group().roster().group;
+                library.require_record(&share.name, &share.folder, group, &only).map_err(|it| {
                     Refusal::LocalFault(format!(
                         "cannot read the folder's record: {it}; run `countdown share`"
                     ))
                 })?;
             }
-            let (_turn, shared) = match published.map_err(anyhow::Error::downcast) {
+            let (announced, shared) = match published.map_err(anyhow::Error::downcast) {
                 Ok(published) => published,
                 Err(Ok(Undeliverable { refusal, blamed })) => {
                     return Ok(Err(Unpublished { refusal, blamed }));
                 }
                 Err(Err(other)) => return Err(other),
             };
-            tokio::spawn(prompt(client.clone(), share.name.clone()));
-            let version = library.unbound_catalog(&share.name, shared.version.root)?;
-            Ok(Ok(paths.iter().map(|path| version.kind_of(path)).collect::<Result<_, _>>()?))
+            let (_, start, _) = announced.expect("only a watch leaves a version unannounced");
+            let newest = (shared.version.root, start.number_of(shared.version));
+            tokio::spawn(prompt(client, share.name.clone()));
+            let confirm = move || {
+                let (folder, made) =
+                    ((&share.name, &*share.folder), (&*overlay, proposal(&shared)));
+                library.confirm_overlay(folder, made, newest).map_err(io::Error::other)
+            };
+            Ok(Ok(Box::new(confirm) as Confirm))
         })
         .await?
+    }
+
+    async fn record(&self, placed: Vec<(SharePath, Action)>) -> Result<(), Refusal> {
+        let (Deliveries { client, library, .. }, name, folder) =
+            (self.owner.clone(), self.share.clone(), self.folder.clone());
+        on_a_thread(async move || {
+            let (share, group) = (client.share(name.clone()).await?, client.group().roster().group);
+            Ok(library.note_placed(
+                (&name, &folder, group),
+                &placed,
+                (share.newest.root, share.number),
+            )?)
+        })
+        .await
     }
 }
 
@@ -147,7 +158,6 @@ impl Share {
             wait: false,
             watch: false,
             is_delivery: true,
-            announcements: None,
             excludes: Vec::new(),
             unexcludes: Vec::new(),
             allow_shrink: false,

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use countdown_content::RECORD_FOLDER;
 use countdown_model::Name;
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
@@ -21,10 +20,10 @@ pub(super) fn remember(home: &Home, share: &Name, folder: &Path) {
     }
 }
 
-/// Only those that still have their record.
+/// Only those that are still there.
 pub fn shared_folders(home: &Home, share: &Name) -> BTreeSet<PathBuf> {
     let Stored { mut folders } = home.load(&file_of(share)).ok().flatten().unwrap_or_default();
-    folders.retain(|folder| folder.join(RECORD_FOLDER).join(share.as_str()).exists());
+    folders.retain(|folder| folder.is_dir());
     folders
 }
 

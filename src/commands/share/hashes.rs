@@ -51,8 +51,10 @@ async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Re
             },
         };
         let kind = kind.filter(|it| !matches!(it, Kind::Link(_)));
-        Ok(kind.map(|kind| (path, kind.file().map(|it| it.hash))))
+        Ok::<_, Refusal>(kind.map(|kind| (path, kind.file().map(|it| it.hash))))
     };
     let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
-    found.try_filter_map(async |it| Ok(it)).try_collect().await
+    let mut found: Hashes = found.try_filter_map(async |it| Ok(it)).try_collect().await?;
+    found.insert(SharePath::root(), None);
+    Ok(found)
 }

@@ -71,9 +71,6 @@ pub struct Share {
     /// Whether a receiver is publishing writers' files. That changes none of the share's rules.
     #[arg(skip)]
     pub(super) is_delivery: bool,
-    /// Gives the names by which a receiver can revoke the version's announcements.
-    #[arg(skip)]
-    pub(super) announcements: Option<std::sync::Arc<countdown_receiver::Announcements>>,
 }
 
 /// Checks the value of `--exclude`.

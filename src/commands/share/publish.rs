@@ -9,13 +9,13 @@ use countdown_mirror::{Awaited, LastPublished, OtherOffers, require_unshare_hear
 use countdown_model::{Hash, Refusal, Scope};
 use tokio::task::block_in_place;
 
+use super::leftovers::settle_deliveries;
 use super::links::Draft;
 use super::preparing::can_take_over;
 use super::report::warn_if_unreachable;
 use super::round::{Round, proposal};
 use super::start::Start;
 use super::turn::PublishingTurn;
-use super::unconfirmed::settle_for_lost_receivers;
 use super::withdrawals::Withdrawals;
 use super::{Share, changes, later_work, presence, questions};
 use crate::commands::mirror;
@@ -153,8 +153,7 @@ impl Share {
                 && self.delete_unseen
                 && round.only.is_none()
                 && round.changes.is_none();
-            settle_for_lost_receivers(context, client, (&self.name, &self.folder), replaces_all)
-                .await?;
+            settle_deliveries(context, client, (&self.name, &self.folder), replaces_all).await?;
         }
         let mut widened = None;
         let (scope, shared) = loop {
@@ -183,7 +182,8 @@ impl Share {
         };
         let (version, proposal) = (shared.version, proposal(&shared));
         if let Some(delivered) = &round.delivered {
-            changes::require_writers_rights(&start, proposal, delivered)?;
+            let version = library.unbound_catalog(&self.name, version.root)?;
+            changes::require_whole_delivery(&start, (&version, proposal), delivered)?;
         }
         // A watch whose folder has no change of its own leaves another owner's version alone.
         let stands = start.newest() == Some(version)
@@ -228,7 +228,8 @@ impl Share {
         }
         block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
-        let announced = self.announce(context, client, library, &start, &shared, replaced).await;
+        let told = (replaced, round.delivered.as_deref());
+        let announced = self.announce(context, client, library, &start, &shared, told).await;
         let offers = match announced {
             Ok(offers) => offers,
             Err(error) => return self.overtaken_or(error, client, &start).await,
@@ -268,6 +269,10 @@ impl Share {
         newest: (Hash, u64),
         round: &Round,
     ) -> Result<()> {
+        // The receiver does that, once the files have their names.
+        if round.delivered.is_some() {
+            return Ok(());
+        }
         block_in_place(|| {
             library.confirm(&self.name, proposal, newest)?;
             if self.watch {

@@ -22,8 +22,8 @@ pub(super) struct Round {
     /// The share's [`resumed`](countdown_model::query::ShareView::resumed) once `--watch` has published.
     pub resumed: Option<u64>,
     pub undecided: Undecided,
-    /// Its paths, if they are what writers have delivered.
-    pub delivered: Option<countdown_receiver::Delivered>,
+    /// What writers have delivered, if it publishes that.
+    pub delivered: Option<Arc<countdown_receiver::Batch>>,
     /// The turn, if the caller has it already.
     pub turn: Option<Arc<PublishingTurn>>,
 }

@@ -84,13 +84,9 @@ impl Share {
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink && is_first,
             may_lose_half: self.delete && is_first,
-            deletes_nothing: round.delivered.is_some(),
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
-            unconfirmed: match round.delivered {
-                Some(_) => BTreeSet::new(),
-                None => self.unconfirmed(round.changes.is_none(), context.out),
-            },
+            overlay: round.delivered.as_ref().map(|it| it.overlay.clone()),
         };
         let read = |options: &ShareOptions| {
             let progress = self.progress(context.out);
@@ -147,7 +143,7 @@ impl Share {
         round: &Round,
         out: Output,
     ) -> Result<()> {
-        let is_first = round.changes.is_none();
+        let is_typed = round.changes.is_none() && round.delivered.is_none();
         // A link that the watch covers is a change of its own, and has its own event.
         let is_outside = |link: &&SharePath| round.only.as_ref().is_some_and(|it| !it.covers(link));
         if let Some(link) = shared.links_on_the_way.iter().find(is_outside) {
@@ -169,12 +165,12 @@ impl Share {
             }
             out.note(format_args!("still left out: {why}"));
         }
-        if let Some(item) = shared.unmatched.as_ref().filter(|_| is_first) {
+        if let Some(item) = shared.unmatched.as_ref().filter(|_| is_typed) {
             let why =
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
         }
-        if let Some(item) = proposal(shared).unknown.as_ref().filter(|_| is_first) {
+        if let Some(item) = proposal(shared).unknown.as_ref().filter(|_| is_typed) {
             bail!(Refusal::BadInput(format!(
                 "nothing was published, as this folder has no `{item}`, and never had it; check the \
                  folder and --path, or delete it with --delete-unseen"

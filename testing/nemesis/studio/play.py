@@ -193,7 +193,7 @@ def tree_of(top):
     return {
         str(path.relative_to(top)): mark(path.read_bytes())
         for path in top.glob("[ab]/**/*")
-        if path.is_file()
+        if path.is_file() and not path.name.startswith(".countdown-")
     }
 
 

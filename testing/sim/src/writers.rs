@@ -9,7 +9,7 @@ use countdown_model::command::Issue;
 use countdown_model::delivery::{FromReceiver, ToReceiver};
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, Refusal, Scope, SharePath};
+use countdown_model::{CapId, Refusal, Scope};
 use countdown_peer::{Peer, Writer};
 use countdown_wire::{Connection, Group, Network};
 use futures::future::{join, join_all};
@@ -81,11 +81,13 @@ async fn receive(holders: Arc<Holders>, run: PeerRun, mut link: Connection, writ
     link.writer.send(&FromPeer::Served { id: 0, units: Default::default() }).await.ok();
     let (replies, mut queue) = mpsc::unbounded_channel();
     let listening = async {
-        while let Ok(ToReceiver::Folder { id, .. }) = link.reader.message().await {
+        while let Ok(ToReceiver::Commit { id, .. }) = link.reader.message().await {
             let (holders, writer, replies) = (holders.clone(), writer.clone(), replies.clone());
             tokio::spawn(async move {
                 replies.send(match operate(&holders, run, &writer).await {
-                    Ok(is_new) => FromReceiver::Done { id, is_new },
+                    Ok(is_new) => {
+                        FromReceiver::Committed { id, unchanged: (!is_new).into(), deleted: 0 }
+                    }
                     Err(refusal) => FromReceiver::Refused { id, refusal },
                 })
             });
@@ -186,12 +188,16 @@ async fn write(holders: &Holders, network: &dyn Network, cap: CapId, to: HostId)
         while end.is_none() {
             let burst = dice.scale(128);
             for id in 0..burst {
-                peer.0.writer.push(&ToReceiver::Folder { id, path: SharePath::root() })?;
+                peer.0.writer.push(&ToReceiver::Commit {
+                    id,
+                    changes: 1,
+                    message: String::new(),
+                })?;
             }
             peer.0.writer.flush().await?;
             for _ in 0..burst {
                 match timeout(PATIENCE, peer.0.reader.message()).await?? {
-                    FromReceiver::Done { is_new, .. } => landed += u64::from(is_new),
+                    FromReceiver::Committed { unchanged, .. } => landed += 1 - unchanged,
                     FromReceiver::Refused { refusal, .. } => end = Some(refusal),
                     other => unreachable!("the stand-in never says {other:?}"),
                 }

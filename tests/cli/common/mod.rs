@@ -83,7 +83,7 @@ pub fn copy_folder(from: &Path, to: &Path) {
 #[track_caller]
 pub fn assert_same_folders(one: &Path, other: &Path) {
     let diff = std::process::Command::new("diff")
-        .args(["-r", "-x", ".countdown"])
+        .args(["-r", "-x", ".countdown", "-x", ".countdown-replaced-*"])
         .arg(one)
         .arg(other)
         .output()

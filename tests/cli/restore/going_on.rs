@@ -238,7 +238,7 @@ fn a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced() {
     // Release 0.6 named no group.
     shell(
         &sandbox,
-        "cd reel/.countdown/.received/*/replaced; echo > 1790000000-0123456789abcdef-old",
+        "cd reel/.countdown/.received/*; mkdir replaced; echo > replaced/1790000000-0123456789abcdef-old",
     );
     drop(serving);
     group.back_up();
@@ -251,8 +251,8 @@ fn a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced() {
         let _serving = owner.start("serve");
         owner.ok(FIRST);
         owner.ok("prune reel --keep 1");
-        for name in ["cut", "old"] {
-            shell(&sandbox, &format!("{test} -e reel/.countdown/.received/*/replaced/*{name}"));
+        for name in [".countdown-replaced-cut-*", ".countdown/.received/*/replaced/*old"] {
+            shell(&sandbox, &format!("{test} -e reel/{name}"));
         }
     }
 }

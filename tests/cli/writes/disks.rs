@@ -148,8 +148,7 @@ fn a_folder_that_no_rename_enters_takes_a_take_and_its_retake() {
         assert_eq!(ran.code, 0, "{line}: {}", ran.stderr);
     };
     [SHARE, "receive reel"].into_iter().for_each(beside);
-    // The first take finds the border, and pays for its new folder twice.
-    let cap = grant(&cluster, "6");
+    let cap = grant(&cluster, "5");
     for text in ["one", "two"] {
         let ran = put(&cluster, &cap, text, "sh1/renders/v1/f");
         assert_eq!(ran.code, 0, "{}", ran.stderr);
@@ -158,5 +157,5 @@ fn a_folder_that_no_rename_enters_takes_a_take_and_its_retake() {
     beside(SHARE);
     assert_eq!(cluster.admin().json("shares")[0]["files"], 1);
     let names = |folder| fs::read_dir(format!("{top}/reel/{folder}")).unwrap().count();
-    assert_eq!(["sh1", "sh1/renders", "sh1/renders/v1"].map(names), [1, 2, 1]);
+    assert_eq!(["sh1", "sh1/renders", "sh1/renders/v1"].map(names), [1, 1, 2]);
 }

@@ -6,15 +6,26 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Signal, kill_process, test_kill_process};
 
-use super::{grant, kept, published, put, receiving, served, staged_bytes};
+use super::{grant, kept, log_of, newest, published, put, receiving, served, staged_bytes};
 use crate::common::{
-    Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, pause, skip, write,
+    Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, skip, write,
 };
 use crate::full_disk::Disk;
 
 /// Has `strace` do `what` to `admin`'s system calls, once it is attached. `None` if it cannot attach.
 pub(super) fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Option<Process> {
     trace(cluster, &format!("inject={what}"), path, "/dev/null")
+}
+
+/// Runs `line` as `agent-1` until `strace` has killed `admin`, and then kills that too.
+pub(super) fn put_until_killed(cluster: &Cluster, mut strace: Process, line: &str) {
+    let mut writer = Process::spawn(&mut cluster.agent(1).command(line));
+    eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
+    assert!(writer.is_running() || writer.exit_code() == Some(6));
+    writer.kill();
+    if test_kill_process(cluster.pid("admin")).is_ok() {
+        cluster.kill("admin");
+    }
 }
 
 /// [`inject`], for several system calls on any path.
@@ -54,64 +65,65 @@ fn attach(
 }
 
 #[test]
-fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_takes_back_what_it_did_not_publish() {
+fn a_receiver_that_is_killed_at_any_step_leaves_all_of_a_delivery_or_none() {
     let cluster = receiving(0);
-    let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
-    let log = area.unwrap().path().join("log");
-    let (log, turn) = (log.to_str().unwrap(), "homes/admin/publishing-reel.lock");
-    // Each step's first system call, and whether the file has its name by then.
+    let (log, turn) = (log_of(&cluster), "homes/admin/publishing-reel.lock");
+    // Each step's system call, whether the version is committed by then, and how many files have their names.
     let steps = [
-        ("pwrite64", None, false),
-        ("fsync", None, false),
-        ("fdatasync", Some(log), false),
-        ("flock", Some(turn), false),
-        ("renameat2", Some("reel/out"), false),
-        ("fsync", Some("reel/out"), true),
-        ("fsync", Some("homes/admin/library/bound"), true),
+        ("pwrite64", None, false, 0),
+        ("fsync", None, false, 0),
+        ("flock", Some(turn), false, 0),
+        ("fsync", Some("reel/out"), false, 0),
+        ("fdatasync", log.to_str(), false, 0),
+        ("fsync", Some("homes/admin/library/bound"), false, 0),
+        ("renameat2", Some("reel/out"), true, 0),
+        ("renameat", Some("reel/out"), true, 1),
+        ("renameat2:when=2", Some("reel/out"), true, 1),
+        ("utimensat", Some("reel/out"), true, 2),
     ];
     let cap = grant(&cluster, "9999");
-    for (step, (call, path, is_renamed)) in steps.into_iter().enumerate() {
-        for name in [format!("out/new{step}"), "out/again".into()] {
-            assert_eq!(put(&cluster, &cap, &format!("old{step}"), "out/again").code, 0);
-            let (place, new) =
-                (cluster.path("reel").join(&name), noise(&format!("{step}"), 2 * MIB + 1));
-            let old = fs::read(&place).ok();
-            write(cluster.path("local"), &new);
-            let Some(mut strace) = inject(&cluster, &format!("{call}:signal=KILL"), path) else {
-                return skip("strace, and leave to attach it");
-            };
-            let line = &format!("put {cap} local --path {name}");
-            let mut writer = Process::spawn(&mut cluster.agent(1).command(line));
-            eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
-            assert!(writer.is_running() || writer.exit_code() == Some(6));
-            writer.kill();
-            let expected = if is_renamed { Some(new.clone()) } else { old.clone() };
-            assert!(fs::read(&place).ok() == expected, "{name} at {call} of {path:?}");
+    for (step, (call, path, is_committed, named)) in steps.into_iter().enumerate() {
+        assert_eq!(put(&cluster, &cap, &format!("old{step}"), "out/again").code, 0);
+        let (paths, new) =
+            (["out/again".into(), format!("out/new{step}")], noise(call, 2 * MIB + 1));
+        let in_folder =
+            || paths.each_ref().map(|it: &String| fs::read(cluster.path("reel").join(it)).ok());
+        let (old, before) = (in_folder(), newest(&cluster));
+        paths.iter().for_each(|it| write(cluster.path(format!("job{step}/{it}")), &new));
+        let Some(strace) = inject(&cluster, &format!("{call}:signal=KILL"), path) else {
+            return skip("strace, and leave to attach it");
+        };
+        let line = &format!("put {cap} job{step}");
+        put_until_killed(&cluster, strace, line);
+        let has_names = in_folder().iter().filter(|it| it.as_ref() == Some(&new)).count();
+        assert_eq!(
+            (newest(&cluster) - before, has_names),
+            (is_committed.into(), named),
+            "{call} of {path:?}"
+        );
 
-            if test_kill_process(cluster.pid("admin")).is_ok() {
-                cluster.kill("admin");
-            }
-            cluster.restart("admin");
-            let reader = || cluster.agent(1).run(&format!("cat {} {name}", cluster.grant(9)));
-            eventually("it is taken back", || (fs::read(&place).ok() == old).then_some(()));
-            eventually("the share has what the folder has", || {
-                (Some(reader()).filter(|it| it.code == 0).map(|it| it.stdout) == old).then_some(())
-            });
-            cluster.agent(1).ok(line);
-            assert!(published(&cluster, &name) == Some(new));
-        }
+        cluster.restart("admin");
+        let expected = if is_committed { [Some(new.clone()), Some(new.clone())] } else { old };
+        eventually("the folder has what the share has", || (in_folder() == expected).then_some(()));
+        assert!(
+            paths.each_ref().map(|it| published(&cluster, it)) == expected,
+            "{call} of {path:?}"
+        );
+        cluster.agent(1).ok(line);
+        assert!(paths.iter().all(|it| published(&cluster, it).as_ref() == Some(&new)));
     }
-    for step in 0..steps.len() {
-        let confirmed = noise(&format!("{step}"), 2 * MIB + 1);
-        assert!(published(&cluster, &format!("out/new{step}")) == Some(confirmed));
-    }
+    // Each take but the last was replaced, and nothing was left for the owner to mend.
+    assert_eq!(kept(&cluster.path("reel"), "replaced").len(), 2 * steps.len() - 1);
     assert_eq!(staged_bytes(&cluster), 0);
+    let shared = cluster.admin().run("share reel --name reel");
+    assert!(shared.code == 0 && !shared.stderr.contains("behind"), "{shared:?}");
 }
 
 #[test]
 fn a_failed_sync_confirms_nothing() {
     let cluster = receiving(0);
     let cap = grant(&cluster, "99");
+    assert_eq!(put(&cluster, &cap, "text", "first").code, 0);
     for path in [None, Some("reel")] {
         let Some(mut strace) = inject(&cluster, "fsync:error=EIO", path) else {
             return skip("strace, and leave to attach it");
@@ -120,7 +132,7 @@ fn a_failed_sync_confirms_nothing() {
         assert_eq!(published(&cluster, "f"), None);
         strace.stop();
     }
-    assert!(!cluster.path("reel/f").exists(), "it is taken back");
+    assert!(!cluster.path("reel/f").exists());
     assert_eq!(put(&cluster, &cap, "text", "f").code, 0);
     assert_eq!(published(&cluster, "f").unwrap(), b"text");
 }
@@ -242,7 +254,7 @@ fn a_disk_that_is_mounted_inside_the_folder_stages_and_keeps_its_own_files() {
     let disk = Disk::mount(&cluster, "reel/sh1/renders");
     cluster.stop("admin");
     let _serve = Process::start(&mut disk.command("admin", "serve"));
-    let cap = grant(&cluster, "7");
+    let cap = grant(&cluster, "8");
     for text in ["one", "two"] {
         assert_eq!(put(&cluster, &cap, text, "sh1/renders/v1/f").code, 0);
         assert_eq!(published(&cluster, "sh1/renders/v1/f").unwrap(), text.as_bytes());
@@ -281,17 +293,15 @@ fn nothing_goes_into_the_mount_point_of_a_disk_that_is_missing() {
 #[test]
 fn a_file_that_was_published_just_before_a_kill_is_never_taken_back() {
     let cluster = receiving(0);
-    let cap = grant(&cluster, "9");
-    let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
-    let log = area.unwrap().path().join("log");
+    let (cap, log) = (grant(&cluster, "9"), log_of(&cluster));
     assert_eq!(put(&cluster, &cap, "text", "f").code, 0);
     cluster.kill("admin");
     let text = fs::read_to_string(&log).unwrap();
     write(&log, &text[..text.find("{\"published\"").unwrap()]);
     cluster.admin().ok("receive reel --stop");
     cluster.restart("admin");
-    eventually("the note is settled", || {
-        fs::read_to_string(&log).ok().filter(|text| !text.contains("noted"))
+    eventually("it is settled", || {
+        fs::read_to_string(&log).ok().filter(|it| !it.contains("intended"))
     });
     assert_eq!(fs::read(cluster.path("reel/f")).ok(), Some(b"text".into()));
 }
@@ -305,7 +315,9 @@ fn deliveries_go_on_while_each_grantor_and_the_mirror_are_killed_in_turn() {
         (0..300).for_each(|at| write(cluster.path(format!("out/{node}/{at}")), noise(node, at)));
         let line = format!("put {cap} out/{node} --path out/{node}");
         let mut writer = Process::spawn(&mut cluster.agent(1).command(&line));
-        eventually("it has begun", || cluster.path("reel/out").join(node).metadata().ok());
+        let has_begun =
+            || staged_bytes(&cluster) > 0 || cluster.path("reel/out").join(node).exists();
+        eventually("it has begun", || has_begun().then_some(()));
         cluster.kill(node);
         if eventually("the put ends", || writer.exit_code()) != 0 {
             assert_eq!(writer.exit_code(), Some(6));
@@ -357,20 +369,27 @@ fn a_disk_with_only_plain_renames_takes_a_take_and_its_retake() {
 }
 
 #[test]
-fn a_damaged_record_is_the_receivers_fault_and_a_failed_rename_is_logged_with_its_path() {
+fn a_damaged_record_is_the_receivers_fault_and_a_failed_rename_is_logged_with_its_path_and_repeated()
+ {
     let cluster = receiving(0);
     let (cap, head) = (grant(&cluster, "99"), cluster.path("reel/.countdown/reel/head"));
+    let sound = fs::read(&head).unwrap();
     write(&head, "damaged");
     assert_eq!(put(&cluster, &cap, "text", "f").code, 6);
-    let Some(_closed) = inject(&cluster, "renameat2:error=EACCES", Some("reel")) else {
+    write(&head, sound);
+    let Some(closed) = inject(&cluster, "renameat2:error=EACCES", Some("reel")) else {
         return skip("strace, and leave to attach it");
     };
-    assert_eq!(put(&cluster, &cap, "text", "g").code, 6);
+    let ran = put(&cluster, &cap, "text", "g");
+    assert!(ran.code == 6 && ran.stderr.contains("it is published"), "{ran:?}");
+    assert_eq!(published(&cluster, "g").unwrap(), b"text");
     eventually("the log names it", || {
         fs::read_to_string(cluster.path("homes/admin/log"))
             .ok()
             .filter(|it| it.contains("`g` of `reel`"))
     });
+    drop(closed);
+    eventually("it gets its name", || fs::read(cluster.path("reel/g")).ok());
 }
 
 #[test]
@@ -387,48 +406,25 @@ fn a_writer_keeps_its_files_in_a_folder_that_is_moved_away_and_back() {
 }
 
 #[test]
-fn a_kill_between_a_versions_commit_and_its_entry_in_the_log_leaves_the_file_its_writers_own() {
-    for (path, is_shared_meanwhile) in [("new/f", false), ("retake", false), ("retake", true)] {
-        let cluster = receiving(1);
-        cluster.admin().ok("mirror add reel --to peer-1");
+fn a_kill_behind_a_commit_leaves_the_file_its_writers_own() {
+    let cases = [("new/f", false), ("new/f", true), ("retake", false), ("retake", true)];
+    for ((path, is_shared_meanwhile), call) in
+        cases.into_iter().zip(["renameat2", "utimensat", "utimensat", "renameat2"])
+    {
+        let cluster = receiving(0);
         let cap = grant(&cluster, "99");
         assert_eq!(put(&cluster, &cap, "one", "retake").code, 0);
-        let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
-        let log = area.unwrap().path().join("log");
-        let announcement = || fs::read(cluster.admin().home.join("announcing-reel.json")).unwrap();
-        let earlier = announcement();
-        let is_announcing = || {
-            let text = fs::read_to_string(&log).unwrap();
-            announcement() != earlier && text.lines().last().unwrap().starts_with("{\"noted\"")
-        };
-        let newest =
-            || cluster.admin().json(&format!("show {}", cluster.grant(1)))["version"].take();
-        let before = newest();
-
-        // The version is offered to the mirror before the grantors hear of it.
-        pause(cluster.pid("peer-1"));
         write(cluster.path("take"), "two");
-        let mut writer =
-            Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} take --path {path}")));
-        eventually("the publication begins", || is_announcing().then_some(()));
-        let Some(mut strace) = inject(&cluster, "write:signal=KILL", log.to_str()) else {
+        let Some(strace) = inject(&cluster, &format!("{call}:signal=KILL"), Some("reel")) else {
             return skip("strace, and leave to attach it");
         };
-        kill_process(cluster.pid("peer-1"), Signal::CONT).unwrap();
-        eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
-        writer.kill();
-        if test_kill_process(cluster.pid("admin")).is_ok() {
-            cluster.kill("admin");
-        }
-        assert!(is_announcing() && newest() != before);
-
+        put_until_killed(&cluster, strace, &format!("put {cap} take --path {path}"));
         if is_shared_meanwhile {
             cluster.admin().ok("share reel --name reel");
         }
         cluster.restart("admin");
-        eventually("the note is settled", || {
-            fs::read_to_string(&log).ok().filter(|it| !it.contains("noted"))
-        });
+        let log = || fs::read_to_string(log_of(&cluster)).ok();
+        eventually("it is settled", || log().filter(|it| !it.contains("intended")));
         assert_eq!(fs::read(cluster.path("reel").join(path)).unwrap(), b"two");
         assert_eq!(published(&cluster, path).unwrap(), b"two");
         assert_eq!(["two", "three"].map(|text| put(&cluster, &cap, text, path).code), [0, 0]);

@@ -4,14 +4,14 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use countdown_client::{Client, RawPeer};
-use countdown_model::delivery::{Content, FromReceiver, HEARTBEAT, Replace, ToReceiver};
+use countdown_model::delivery::{Action, Content, FromReceiver, HEARTBEAT, Replace, ToReceiver};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::upkeep::Upkeep;
 use countdown_model::{Hash, Outcome, Refusal};
 
 use super::{grant, published, put, receiving, served, staged_bytes};
-use crate::common::{Cluster, MIB, eventually, write};
+use crate::common::{Cluster, MIB, write};
 
 /// A connection of `agent-1` to `admin`.
 async fn connect(cluster: &Cluster) -> RawPeer {
@@ -38,8 +38,20 @@ pub(super) async fn writer(cluster: &Cluster, cap: &str) -> RawPeer {
 pub(super) fn file(path: &str, claimed: &[u8]) -> ToReceiver {
     let (size, hash) = (claimed.len() as u64, Hash(blake3::hash(claimed).into()));
     let content = Content { size, hash, executable: false };
-    ToReceiver::File { id: 1, path: path.parse().unwrap(), content, replace: Replace::Any }
+    add(1, path, Action::Write(content))
 }
+
+pub(super) fn add(id: u64, path: &str, action: Action) -> ToReceiver {
+    ToReceiver::Add { id, path: path.parse().unwrap(), action, replace: Replace::Any }
+}
+
+async fn commit(peer: &mut RawPeer, changes: u64) -> Option<FromReceiver> {
+    ask(peer, ToReceiver::Commit { id: 1, changes, message: String::new() }, b"").await
+}
+
+const DONE: Option<FromReceiver> = Some(FromReceiver::Done { id: 1 });
+const COMMITTED: Option<FromReceiver> =
+    Some(FromReceiver::Committed { id: 1, unchanged: 0, deleted: 0 });
 
 /// `None` if the receiver hangs up.
 pub(super) async fn ask(
@@ -80,14 +92,21 @@ async fn the_receiver_refuses_links_other_paths_and_names_that_decide_what_is_sh
     for path in ["plate", "outer/f", "."] {
         assert_eq!(outcome(ask(&mut peer, file(path, b"x"), b"x").await), Some(Outcome::Denied));
     }
-    let free =
-        ["device.key", ".countdown/f", "a.tmp", "cache/f", "a.key", ".countdown-0123456789abcdef"];
+    let free = [
+        "device.key",
+        ".countdown/f",
+        "a.tmp",
+        "cache/f",
+        "a.key",
+        ".countdown-0123456789abcdef",
+        ".countdown-staged-f",
+    ];
     let charged = ["rules", "folder/f", "folder/new", "folder", "file", "file/f", "dangling", ""];
     for name in free.iter().chain(&charged) {
         let answer = ask(&mut peer, file(&format!("out/{name}"), b"x"), b"x").await;
         assert_eq!(outcome(answer), Some(Outcome::BadInput), "{name}");
     }
-    let folder = ToReceiver::Folder { id: 1, path: "out/folder/made".parse().unwrap() };
+    let folder = add(1, "out/folder/made", Action::MakeFolder);
     assert_eq!(outcome(ask(&mut peer, folder, b"").await), Some(Outcome::BadInput));
     drop(peer);
     let answer = ask(&mut writer(&cluster, &all).await, file(".countdownignore", b""), b"").await;
@@ -127,7 +146,7 @@ async fn bytes_that_do_not_match_their_hash_or_length_are_never_shown() {
         ask(&mut second, ToReceiver::AwaitMirrors { id: 1, files: Vec::new() }, b"").await,
         None
     );
-    assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (3, 0));
+    assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (5, 0));
     assert!(published(&cluster, "f").is_none() && !cluster.path("reel/f").exists());
 }
 
@@ -155,11 +174,14 @@ async fn a_connection_that_was_kept_open_lands_nothing_after_a_revocation_or_a_n
     let (cap, long) = (grant(&cluster, "99"), vec![7; MIB + 1]);
     let mut peer = writer(&cluster, &cap).await;
     cluster.admin().ok("receive reel --path out");
-    assert!(outcome(ask(&mut peer, file("f", b"x"), b"x").await).is_some());
+    ask(&mut peer, file("f", b"x"), b"x").await.unwrap();
+    assert!(commit(&mut peer, 1).await.is_none_or(|it| matches!(it, FromReceiver::Refused { .. })));
+    let mut peer = writer(&cluster, &cap).await;
+    assert_eq!(ask(&mut peer, file("out/whole", b"x"), b"x").await, DONE);
     ask(&mut peer, file("out/f", &long), &long[..MIB]).await.unwrap();
     cluster.admin().ok(&format!("revoke {cap} --wait"));
     let last = ask(&mut peer, ToReceiver::Piece { id: 1 }, &long[MIB..]).await;
-    assert_eq!(outcome(last), Some(Outcome::Denied));
+    assert_eq!([outcome(last), outcome(commit(&mut peer, 1).await)], [Some(Outcome::Denied); 2]);
     assert!(!cluster.path("reel/f").exists() && !cluster.path("reel/out").exists());
 }
 
@@ -172,7 +194,8 @@ async fn an_earlier_try_that_ends_late_does_not_replace_a_confirmed_file() {
     for _ in 0..2 {
         let mut early = writer(&cluster, &cap).await;
         assert_eq!(put(&cluster, &cap, "the retry", "f").code, 0);
-        let late = ask(&mut early, file("f", b"first"), b"first").await;
+        assert_eq!(ask(&mut early, file("f", b"first"), b"first").await, DONE);
+        let late = commit(&mut early, 1).await;
         assert_eq!(published(&cluster, "f").unwrap(), b"the retry");
         assert_eq!(late, Some(FromReceiver::Busy { id: 1 }));
     }
@@ -210,30 +233,61 @@ async fn a_repeat_goes_on_with_the_file_of_a_silent_node_which_may_itself_go_on_
     let late = ask(&mut lost, ToReceiver::Piece { id: 1 }, &vec![8; MIB]).await;
     assert_eq!(late, Some(FromReceiver::Busy { id: 1 }));
     let resumed = ask(&mut paused, ToReceiver::Piece { id: 1 }, &long[MIB..]).await;
-    assert_eq!(resumed, Some(FromReceiver::Done { id: 1, is_new: true }));
+    assert_eq!([resumed, commit(&mut paused, 1).await], [DONE, COMMITTED]);
     assert!(["lost", "paused"].iter().all(|it| published(&cluster, it).unwrap() == long));
     drop((paused, lost));
     assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (6, 0));
 }
 
 #[tokio::test]
-async fn an_empty_folder_is_confirmed_beside_a_file_that_the_same_batch_puts_in_it() {
+async fn an_empty_folder_is_confirmed_beside_a_file_that_is_put_in_it_at_the_same_time() {
     let cluster = receiving(0);
-    let mut peer = writer(&cluster, &grant(&cluster, "99")).await;
+    let cap = grant(&cluster, "99");
+    let (mut first, mut second) = (writer(&cluster, &cap).await, writer(&cluster, &cap).await);
     let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
     turn.lock().unwrap();
-    peer.0.writer.send(&file("logs/a", b"")).await.unwrap();
-    let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
-    let log = area.unwrap().path().join("log");
-    eventually("it is noted", || fs::read_to_string(&log).ok().filter(|it| it.contains("logs/a")));
-    // The refusal of the last request shows that the receiver has taken the folder.
-    peer.0.writer.push(&ToReceiver::Folder { id: 2, path: "logs".parse().unwrap() }).unwrap();
-    assert!(outcome(ask(&mut peer, file("device.key", b""), b"").await).is_some());
-    drop(turn);
-    for _ in 0..2 {
-        let answer = ask(&mut peer, ToReceiver::Piece { id: 9 }, b"").await;
-        assert!(matches!(answer, Some(FromReceiver::Done { .. })), "{answer:?}");
+    assert_eq!(ask(&mut first, file("logs/a", b""), b"").await, DONE);
+    for peer in [&mut first, &mut second] {
+        assert_eq!(ask(peer, add(1, "logs", Action::MakeFolder), b"").await, DONE);
     }
+    let (first, second, ()) =
+        tokio::join!(commit(&mut first, 2), commit(&mut second, 1), async { drop(turn) });
+    assert_eq!([first, second], [COMMITTED; 2]);
+    assert_eq!(published(&cluster, "logs/a").unwrap(), b"");
+}
+
+#[tokio::test]
+async fn a_commit_must_have_just_the_changes_that_are_ready_and_none_within_another() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    for claimed in [0, 1, 3, 2] {
+        let mut peer = writer(&cluster, &cap).await;
+        for path in ["a", "a/b"] {
+            assert_eq!(ask(&mut peer, file(path, b"x"), b"x").await, DONE);
+        }
+        let answer = commit(&mut peer, claimed).await;
+        assert_eq!(
+            (answer.is_some(), outcome(answer)),
+            (claimed == 2, (claimed == 2).then_some(Outcome::BadInput))
+        );
+    }
+    assert!(published(&cluster, "a").is_none() && !cluster.path("reel/a").exists());
+}
+
+#[tokio::test]
+async fn a_staged_file_is_no_use_to_another_capability_and_buys_no_free_look_at_its_name() {
+    let cluster = receiving(0);
+    let [cap, other] = ["99", "99"].map(|it| grant(&cluster, it));
+    assert_eq!(ask(&mut writer(&cluster, &cap).await, file("f", b"x"), b"x").await, DONE);
+    let guess = ask(&mut writer(&cluster, &other).await, file("f", b"x"), b"?").await;
+    assert_eq!(outcome(guess), Some(Outcome::BadInput));
+    write(cluster.path("reel/f"), "the owner's");
+    for _ in 0..3 {
+        let mut peer = writer(&cluster, &cap).await;
+        assert_eq!(ask(&mut peer, file("f", b"x"), b"x").await, DONE);
+        assert_eq!(outcome(commit(&mut peer, 1).await), Some(Outcome::BadInput));
+    }
+    assert_eq!(served(&cluster, &cap), 2 + 3);
 }
 
 #[tokio::test]

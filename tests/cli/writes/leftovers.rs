@@ -1,19 +1,21 @@
-//! Deliveries that a killed receiver has left, in a folder that is then moved, copied or handed on.
+//! Deliveries that a killed receiver has left, in a folder that is then edited, moved, copied or handed on.
 
 use std::fs;
 
-use rustix::process::test_kill_process;
-
-use super::faults::inject;
+use super::faults::{inject, put_until_killed};
 use super::{kept, put};
-use crate::common::{Cluster, Process, copy_folder, eventually, skip, write};
+use crate::common::{Cluster, copy_folder, eventually, skip, write};
 
 const STRACE: &str = "strace, and leave to attach it";
 const SHARE: &str = "share reel --name reel";
+const BEFORE_THE_COMMIT: (&str, &str) = ("fsync", "homes/admin/library/bound");
+const BEHIND_THE_COMMIT: (&str, &str) = ("renameat2", "reel/out");
+const AMID_THE_RENAMES: (&str, &str) = ("renameat2:when=2", "reel/out");
+const FILES: [&str; 2] = ["out/f", "out/g"];
 
-/// `admin` has confirmed `one` at `out/f`, and is killed when it has renamed `two` to `path`. `peer-1` is
-/// an owner too, and `peer-2` may be a mirror. Returns the writer's capability.
-fn killed_amid(path: &str, is_mirrored: bool) -> Option<(Cluster, String)> {
+/// `admin` has confirmed `one` at `out/f`, and is killed at a system call of a delivery of `two` to both
+/// [`FILES`]. `peer-1` is an owner too, and `peer-2` may be a mirror. Returns the writer's capability.
+fn killed_at((call, path): (&str, &str), is_mirrored: bool) -> Option<(Cluster, String)> {
     let cluster = super::receiving(2);
     cluster.admin().ok("owners reel --add peer-1");
     let cap = cluster.device("peer-1").ok("grant reel --to agent-1 --writes 99");
@@ -21,73 +23,105 @@ fn killed_amid(path: &str, is_mirrored: bool) -> Option<(Cluster, String)> {
     if is_mirrored {
         cluster.device("peer-1").ok("mirror add reel --to peer-2");
     }
-    let mut strace = inject(&cluster, "fsync:signal=KILL", Some("homes/admin/library/bound"))?;
-    write(cluster.path("take"), "two");
-    let mut writer =
-        Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} take --path {path}")));
-    eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
-    writer.kill();
-    if test_kill_process(cluster.pid("admin")).is_ok() {
-        cluster.kill("admin");
-    }
+    FILES.iter().for_each(|it| write(cluster.path("job").join(it), "two"));
+    let strace = inject(&cluster, &format!("{call}:signal=KILL"), Some(path))?;
+    put_until_killed(&cluster, strace, &format!("put {cap} job"));
     Some((cluster, cap))
 }
 
-fn published(cluster: &Cluster, path: &str) -> Option<String> {
+fn published(cluster: &Cluster, path: &str) -> String {
     let cap = cluster.device("peer-1").ok("grant reel --to agent-1 --reads 99");
     let ran = cluster.agent(1).once_available(&format!("cat {cap} {path}"));
     assert!(matches!(ran.code, 0 | 3), "{}", ran.stderr);
-    (ran.code == 0).then(|| String::from_utf8(ran.stdout).unwrap())
+    String::from_utf8(ran.stdout).unwrap()
+}
+
+fn on_disk(cluster: &Cluster, path: &str) -> String {
+    fs::read_to_string(cluster.path("reel").join(path)).unwrap_or_default()
+}
+
+fn shell(cluster: &Cluster, script: &str) {
+    assert!(cluster.command("sh").args(["-c", script]).status().unwrap().success());
 }
 
 #[test]
-fn an_unconfirmed_retake_is_withheld_and_taken_back_wherever_the_owner_has_moved_it() {
-    for (change, place) in [
-        ("mv reel/out reel/final", "final/f"),
-        ("mv reel/out/f reel/g", "g"),
-        ("mv reel old && cp -r old reel", "out/f"),
+fn no_move_or_copy_publishes_a_file_that_was_never_committed() {
+    for (change, folder) in [
+        ("mv reel/out reel/final", "final"),
+        ("cp -r reel/out reel/final && rm -r reel/out", "final"),
+        ("mv reel old && cp -r old reel", "out"),
     ] {
-        let Some((cluster, _)) = killed_amid("out/f", true) else { return skip(STRACE) };
-        assert!(cluster.command("sh").args(["-c", change]).status().unwrap().success());
-        let shared = cluster.admin().run(SHARE);
-        assert!(
-            shared.code == 0 && shared.stderr.contains("never confirmed"),
-            "{change}: {shared:?}"
-        );
-        cluster.restart("admin");
-        let place_on_disk = cluster.path("reel").join(place);
-        eventually("it is taken back", || fs::read(&place_on_disk).ok().filter(|it| it == b"one"));
+        let Some((cluster, cap)) = killed_at(BEFORE_THE_COMMIT, true) else { return skip(STRACE) };
+        shell(&cluster, change);
         cluster.admin().ok(SHARE);
-        assert_eq!(published(&cluster, place).unwrap(), "one", "{change}");
+        cluster.restart("admin");
+        cluster.admin().ok(&format!("revoke {cap} --wait"));
+        cluster.admin().ok(SHARE);
+        let in_share = ["f", "g"].map(|name| published(&cluster, &format!("{folder}/{name}")));
+        assert_eq!(in_share, ["one", ""], "{change}");
+        assert_eq!(cluster.admin().json("shares")[0]["files"], 2, "{change}");
     }
 }
 
 #[test]
-fn an_heir_settles_the_deliveries_of_a_receiver_only_once_that_is_no_owner() {
-    for (path, before, line) in [("out/f", Some("one"), SHARE), ("new/f", None, "receive reel")] {
-        let Some((cluster, cap)) = killed_amid(path, true) else { return skip(STRACE) };
-        let (heir, on_disk) =
-            (cluster.device("peer-1"), || fs::read_to_string(cluster.path("reel").join(path)).ok());
-        heir.ok(SHARE);
-        assert_eq!(on_disk().unwrap(), "two");
+fn committed_files_get_their_names_although_their_folder_has_moved_and_their_writer_is_revoked() {
+    let Some((cluster, cap)) = killed_at(BEHIND_THE_COMMIT, false) else { return skip(STRACE) };
+    shell(&cluster, "mv reel/out reel/final");
+    cluster.admin().ok(&format!("revoke {cap}"));
+    cluster.restart("admin");
+    eventually("they have them", || {
+        (FILES.map(|it| on_disk(&cluster, it)) == ["two"; 2]).then_some(())
+    });
+    cluster.admin().ok(SHARE);
+    assert_eq!(
+        ["out/f", "out/g", "final/f"].map(|it| published(&cluster, it)),
+        ["two", "two", "one"]
+    );
+}
+
+#[test]
+fn an_owners_save_behind_the_commit_stays_and_the_share_keeps_the_delivery_until_the_owner_decides()
+{
+    let Some((cluster, cap)) = killed_at(BEHIND_THE_COMMIT, false) else { return skip(STRACE) };
+    write(cluster.path("reel/out/f"), "a paint fix");
+    cluster.restart("admin");
+    eventually("the other has its name", || (on_disk(&cluster, "out/g") == "two").then_some(()));
+    cluster.admin().ok(&format!("revoke {cap} --wait"));
+    // Once this one's file is swept, the first writer has had its turn too.
+    let later = cluster.admin().ok("grant reel --to agent-1 --writes 1");
+    assert_eq!(put(&cluster, &later, "cut", "cut").code, 5);
+    cluster.admin().ok(&format!("revoke {later}"));
+    let staged = || kept(&cluster.path("reel"), "staged").len();
+    eventually("the sweep has run", || (staged() == 1).then_some(()));
+    assert_eq!(FILES.map(|it| published(&cluster, it)), ["two"; 2]);
+    assert_eq!(on_disk(&cluster, "out/f"), "a paint fix");
+
+    assert!(cluster.admin().refused(2, SHARE).contains("out/f"));
+    cluster.admin().ok(&format!("{SHARE} --path out/f --allow-revert"));
+    assert_eq!(published(&cluster, "out/f"), "a paint fix");
+    eventually("the staged file goes", || (staged() == 0).then_some(()));
+}
+
+#[test]
+fn an_heir_finds_all_of_a_lost_receivers_last_delivery_or_none() {
+    for (moment, expected) in [(BEFORE_THE_COMMIT, ["one", ""]), (AMID_THE_RENAMES, ["two"; 2])] {
+        let Some((cluster, cap)) = killed_at(moment, true) else { return skip(STRACE) };
+        let heir = cluster.device("peer-1");
         cluster.admin().ok("owners reel --remove admin");
-        heir.ok(line);
-        assert_eq!(on_disk().as_deref(), before);
-        assert!(!heir.run(SHARE).stderr.contains("left out"));
-        assert_eq!(published(&cluster, path).as_deref(), before);
-        let replaced = kept(&cluster.path("reel"), "replaced").into_keys();
-        assert_eq!(Vec::from_iter(replaced.flat_map(fs::read)), [b"two"]);
+        heir.ok(SHARE);
+        assert_eq!(FILES.map(|it| on_disk(&cluster, it)), expected);
+        assert_eq!(FILES.map(|it| published(&cluster, it)), expected);
         heir.ok("receive reel");
-        assert_eq!(put(&cluster, &cap, "three", path).code, 0);
+        assert_eq!(FILES.map(|path| put(&cluster, &cap, "three", path).code), [0, 0]);
     }
 }
 
 #[test]
-fn a_backup_that_replaces_a_lost_version_keeps_a_new_file_and_the_take_that_is_certain() {
-    for (path, expected) in [("out/f", "one"), ("new/f", "two")] {
-        let Some((cluster, _)) = killed_amid(path, false) else { return skip(STRACE) };
+fn a_backup_that_replaces_a_lost_version_has_all_of_a_delivery_or_none() {
+    for (moment, expected) in [(BEFORE_THE_COMMIT, ["one", ""]), (AMID_THE_RENAMES, ["two"; 2])] {
+        let Some((cluster, _)) = killed_at(moment, false) else { return skip(STRACE) };
         copy_folder(&cluster.path("reel"), &cluster.path("backup"));
         cluster.device("peer-1").ok("share backup --name reel --allow-revert --delete-unseen");
-        assert_eq!(published(&cluster, path).unwrap(), expected);
+        assert_eq!(FILES.map(|it| published(&cluster, it)), expected);
     }
 }

@@ -6,8 +6,8 @@ use countdown_model::delivery::{FromReceiver, PARTIAL_FILES, ToReceiver};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::faults::{inject, trace};
-use super::hostile::{ask, file, writer};
-use super::{grant, kept, put, receiving};
+use super::hostile::{add, ask, file, writer};
+use super::{grant, kept, names, put, receiving};
 use crate::common::{Cluster, MIB, Process, eventually, skip, write};
 
 const STRACE: &str = "strace, and leave to attach it";
@@ -30,25 +30,17 @@ fn new_names_with_accents_do_not_each_list_their_folder() {
     let cluster = receiving(0);
     cluster.share(&[("shot/sce\u{300}ne.0", 5)]);
     (0..200).for_each(|at| write(cluster.path(format!("out/sc\u{e8}ne.{at}")), "x"));
-    let line = format!("put {} out --path shot", grant(&cluster, "999"));
-    let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
-    let turn = countdown_host::Turn::take(turn).unwrap();
-    let deliver = || {
-        let mut job = Process::spawn(&mut cluster.agent(1).command(&line));
-        let staged = || kept(&cluster.path("reel"), "staged").len();
-        eventually("all but the taken name are staged", || (staged() == 199).then_some(()));
-        drop(turn);
-        assert_eq!(eventually("the put ends", || job.exit_code()), 2);
-    };
+    let line = format!("put {} out --path shot --replace", grant(&cluster, "999 --overwrite"));
+    let deliver = || drop(cluster.agent(1).ok(&line));
     let Some(calls) = count(&cluster, "getdents64", Some("reel/shot"), deliver) else {
         return skip(STRACE);
     };
     assert!((1..200).contains(&calls), "{calls}");
-    assert_eq!(fs::read_dir(cluster.path("reel/shot")).unwrap().count(), 200);
+    assert_eq!(names(&cluster, "reel/shot").len(), 200);
 }
 
 #[test]
-fn a_deep_path_is_not_walked_from_the_top_for_each_folder_that_is_made_or_taken_back() {
+fn a_deep_path_is_not_walked_from_the_top_for_each_folder_that_is_made() {
     const DEPTH: usize = 200;
     let cluster = receiving(0);
     for (top, writes, code) in [("made", 2 * DEPTH, 0), ("undone", DEPTH, 5)] {
@@ -56,13 +48,13 @@ fn a_deep_path_is_not_walked_from_the_top_for_each_folder_that_is_made_or_taken_
             (grant(&cluster, &writes.to_string()), format!("{top}/{}f", "d/".repeat(DEPTH)));
         let deliver = || assert_eq!(put(&cluster, &cap, "x", &path).code, code);
         let Some(calls) = count(&cluster, "openat", None, deliver) else { return skip(STRACE) };
-        assert!((DEPTH..30 * DEPTH).contains(&calls), "{top}: {calls}");
+        assert!((DEPTH * usize::from(code == 0)..30 * DEPTH).contains(&calls), "{top}: {calls}");
         assert_eq!(cluster.path("reel").join(top).exists(), code == 0);
     }
 }
 
 #[test]
-fn a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_file() {
+fn a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_delivery() {
     let cluster = receiving(1);
     cluster.admin().ok("owners reel --add peer-1");
     let fill = |folder: &str| {
@@ -72,25 +64,27 @@ fn a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_file
     cluster.admin().ok("share reel --name reel");
     cluster.device("peer-1").ok("share theirs --name reel --path behind");
     fs::remove_dir_all(cluster.path("reel/deleted")).unwrap();
+    write(cluster.path("new"), "new");
     for take in ["deleted", "behind"] {
         fill(&format!("out/{take}"));
-        write(cluster.path(format!("out/{take}/new")), "new");
-        let line = format!("put {} out/{take} --path {take}", grant(&cluster, "999"));
+        let lines = [format!("out/{take} --path {take}"), format!("new --path {take}/")];
+        let lines = lines.map(|it| format!("put {} {it}", grant(&cluster, "999")));
         let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
         let turn = countdown_host::Turn::take(turn).unwrap();
+        let staged = || kept(&cluster.path("reel"), "staged").len();
         let deliver = || {
-            let mut job = Process::spawn(&mut cluster.agent(1).command(&line));
-            let staged = || kept(&cluster.path("reel"), "staged").len();
-            eventually("all are staged", || (staged() == 101).then_some(()));
+            let before = staged();
+            let jobs = lines.map(|it| Process::spawn(&mut cluster.agent(1).command(&it)));
+            eventually("all are staged", || (staged() == before + 101).then_some(()));
             drop(turn);
-            assert_eq!(eventually("the put ends", || job.exit_code()), 2);
+            assert_eq!(jobs.map(|mut job| eventually("the put ends", || job.exit_code())), [2, 0]);
         };
         // Each try to publish syncs the top folder once.
         let Some(tries) = count(&cluster, "fsync", Some("reel"), deliver) else {
             return skip(STRACE);
         };
         assert!((1..50).contains(&tries), "{take}: {tries}");
-        assert_eq!(fs::read_dir(cluster.path("reel").join(take)).unwrap().count(), 1);
+        assert_eq!(names(&cluster, &format!("reel/{take}")), ["new"]);
         // No peer may have the deleted files, and then the whole share cannot be granted.
         let cap =
             cluster.admin().ok(&format!("grant reel --to agent-1 --reads 99 --path {take}/new"));
@@ -106,6 +100,8 @@ fn the_short_files_of_a_farm_share_a_bounded_number_of_descriptors() {
     let lines = Vec::from_iter(
         (0..24).map(|job| format!("put {} out --path {job}", grant(&cluster, "99"))),
     );
+    // The first file on a disk waits for that disk's trial.
+    assert_eq!(put(&cluster, &grant(&cluster, "9"), "x", "first").code, 0);
     limit_descriptors(&cluster, 560);
     let Some(stall) = inject(&cluster, "fsync:delay_enter=600s", None) else { return skip(STRACE) };
     let mut jobs =
@@ -123,14 +119,13 @@ fn the_short_files_of_a_farm_share_a_bounded_number_of_descriptors() {
 async fn so_do_its_long_files() {
     let cluster = receiving(0);
     let (cap, long) = (grant(&cluster, "999"), vec![0; MIB + 1]);
-    let ToReceiver::File { content, replace, .. } = file("f", &long) else { unreachable!() };
+    let ToReceiver::Add { action, .. } = file("f", &long) else { unreachable!() };
     limit_descriptors(&cluster, 440);
     let begin_all = async |job| {
         let mut peer = writer(&cluster, &cap).await;
         for id in 0..PARTIAL_FILES as u64 {
-            let path = format!("{job}-{id}").parse().unwrap();
             let answer =
-                ask(&mut peer, ToReceiver::File { id, path, content, replace }, &long[..MIB]).await;
+                ask(&mut peer, add(id, &format!("{job}-{id}"), action), &long[..MIB]).await;
             assert_eq!(answer, Some(FromReceiver::More { id, offset: MIB as u64 }));
         }
         peer

@@ -1,7 +1,9 @@
 //! Counted writes: `receive`, `grant --writes` and `put`.
 
+mod commits;
 mod disks;
 mod faults;
+mod half_done;
 mod hostile;
 mod leftovers;
 mod load;
@@ -46,13 +48,39 @@ fn published(cluster: &Cluster, path: &str) -> Option<Vec<u8>> {
     (ran.code == 0).then_some(ran.stdout)
 }
 
-/// The files in one folder of the receivers' areas in `top`, with their sizes.
-fn kept(top: &Path, kind: &str) -> BTreeMap<PathBuf, u64> {
-    let entries =
-        |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-    let all = entries(top.join(".countdown/.received")).flat_map(|area| entries(area.join(kind)));
-    let files = all.flat_map(|it| entries(it.clone()).chain([it])).filter(|it| it.is_file());
-    files.filter_map(|it| Some((it.clone(), it.metadata().ok()?.len()))).collect()
+/// The files in `top` that are `staged` or `replaced`, with their sizes.
+pub(crate) fn kept(top: &Path, kind: &str) -> BTreeMap<PathBuf, u64> {
+    let (prefix, mut found) = (format!(".countdown-{kind}-"), BTreeMap::new());
+    for entry in fs::read_dir(top).into_iter().flatten().flatten() {
+        let Ok(status) = entry.metadata() else { continue };
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if status.is_dir() {
+            found.extend(kept(&entry.path(), kind));
+        } else if name.starts_with(&prefix) && !name.contains("-trial-") {
+            found.insert(entry.path(), status.len());
+        }
+    }
+    found
+}
+
+/// The names in a folder of the cluster's that do not begin with `.countdown`.
+fn names(cluster: &Cluster, folder: &str) -> Vec<String> {
+    let all = fs::read_dir(cluster.path(folder)).into_iter().flatten().flatten();
+    let mut all = Vec::from_iter(all.map(|it| it.file_name().into_string().unwrap()));
+    all.retain(|name| !name.starts_with(".countdown"));
+    all.sort();
+    all
+}
+
+/// The number of the newest version.
+fn newest(cluster: &Cluster) -> u64 {
+    cluster.admin().json("shares")[0]["number"].as_u64().unwrap()
+}
+
+/// Where `admin` logs its deliveries.
+fn log_of(cluster: &Cluster) -> PathBuf {
+    let mut areas = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap();
+    areas.next().unwrap().unwrap().path().join("log")
 }
 
 fn staged_bytes(cluster: &Cluster) -> u64 {
@@ -89,7 +117,7 @@ fn a_count_that_ends_amid_a_file_shows_none_of_it_and_a_top_up_resumes() {
     let cluster = receiving(0);
     write(cluster.path("long"), noise("long", 5 * MIB));
     let (cap, agent) = (grant(&cluster, "3"), cluster.agent(1));
-    for (count, staged, more) in [(3, 3, 2), (5, 5, 1)] {
+    for (count, staged, more) in [(3, 2, 2), (5, 4, 1)] {
         agent.refused(5, &format!("put {cap} long"));
         assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (count, staged * MIB as u64));
         assert!(!cluster.path("reel/long").exists());
@@ -201,7 +229,7 @@ fn jobs_that_finish_together_share_versions_beside_a_watch_and_reach_the_mirror(
 }
 
 #[test]
-fn two_owners_receive_their_own_paths_and_a_file_that_the_other_has_published_is_taken_back() {
+fn two_owners_receive_their_own_paths_and_neither_takes_a_file_that_the_other_has_published() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("plate", 10)]);
     let (admin, peer) = (cluster.admin(), cluster.device("peer-1"));
@@ -216,9 +244,15 @@ fn two_owners_receive_their_own_paths_and_a_file_that_the_other_has_published_is
     for path in ["a/new", "a/taken/f", "a/file/below", "b/new"] {
         write(cluster.path("out").join(path), path);
     }
-    let refused = cluster.agent(1).refused(2, &format!("put {cap} out --replace"));
-    assert!(refused.contains("2 refused, 2 delivered"), "{refused}");
-    assert_eq!(fs::read_dir(cluster.path("reel/a")).unwrap().count(), 1);
+    let line = &format!("put {cap} out --replace");
+    for taken in ["a/file", "a/taken"] {
+        let refused = cluster.agent(1).refused(2, line);
+        assert!(refused.contains("nothing was published") && refused.contains(taken), "{refused}");
+        assert!(names(&cluster, "reel") == ["plate"] && names(&cluster, "theirs") == ["a"]);
+        fs::remove_dir_all(cluster.path("out").join(taken)).unwrap();
+    }
+    cluster.agent(1).ok(line);
+    assert_eq!(names(&cluster, "reel/a"), ["new"]);
     assert!(cluster.path("theirs/b/new").exists() && !cluster.path("reel/b").exists());
     admin.ok("share reel --name reel");
     for (path, text) in [("a/new", "a/new"), ("b/new", "b/new"), ("a/taken/f", "theirs")] {

@@ -3,11 +3,9 @@
 use std::fs::{self, File};
 use std::io::Write;
 
-use rustix::process::test_kill_process;
-
-use super::faults::inject_all;
-use super::{grant, kept, published, put, receiving};
-use crate::common::{Cluster, Process, eventually, skip, write};
+use super::faults::{inject_all, put_until_killed};
+use super::{grant, kept, log_of, published, put, receiving};
+use crate::common::{Cluster, eventually, skip, write};
 
 const STRACE: &str = "strace, and leave to attach it";
 const SHARE: &str = "share reel --name reel";
@@ -31,14 +29,15 @@ fn a_take_that_its_owner_puts_back_with_its_exact_time_is_no_longer_the_writers(
     shell(&cluster, "mv moved reel && cp -p copied reel");
     let strong = grant(&cluster, "99 --overwrite");
     assert_eq!(put(&cluster, &strong, "a retake", "overwritten --replace").code, 0);
-    shell(&cluster, "mv reel/.countdown/.received/*/replaced/*overwritten reel/overwritten");
+    shell(&cluster, "mv reel/.countdown-replaced-overwritten-* reel/overwritten");
     cluster.admin().ok(&format!("{SHARE} --allow-revert"));
 
     let late = ["moved", "copied", "overwritten", "untouched"];
     assert_eq!(late.map(|path| put(&cluster, &cap, "late", path).code), [2, 2, 2, 0]);
     cluster.admin().ok(&format!("revoke {cap}"));
     cluster.admin().ok(&format!("revoke {strong}"));
-    eventually("the marks go", || kept(&cluster.path("reel"), "disowned").is_empty().then_some(()));
+    let marks = log_of(&cluster).with_file_name("disowned");
+    eventually("the marks go", || fs::read_dir(&marks).unwrap().next().is_none().then_some(()));
 }
 
 #[test]
@@ -58,28 +57,25 @@ fn a_disk_with_no_exchange_and_no_links_keeps_a_save_that_a_retake_overtakes() {
 }
 
 #[test]
-fn a_kill_while_a_retake_has_emptied_its_name_loses_no_confirmed_take() {
+fn a_kill_while_a_retake_has_emptied_its_name_loses_neither_take() {
     for is_shared_first in [true, false] {
         let cluster = receiving(0);
         let (cap, place) = (grant(&cluster, "999"), cluster.path("reel/f"));
         assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
-        let Some(mut strace) = inject_all(&cluster, &[NO_EXCHANGE, "linkat:signal=KILL"]) else {
+        let Some(strace) = inject_all(&cluster, &[NO_EXCHANGE, "linkat:signal=KILL"]) else {
             return skip(STRACE);
         };
         write(cluster.path("f"), "two");
-        let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
-        eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
-        writer.kill();
-        if test_kill_process(cluster.pid("admin")).is_ok() {
-            cluster.kill("admin");
-        }
+        put_until_killed(&cluster, strace, &format!("put {cap} f"));
         assert!(!place.exists());
         if is_shared_first {
             cluster.admin().ok(SHARE);
         }
         cluster.restart("admin");
-        eventually("the take is back", || fs::read(&place).ok().filter(|it| it == b"one"));
-        assert_eq!(published(&cluster, "f").unwrap(), b"one");
-        assert_eq!(put(&cluster, &cap, "two", "f").code, 0);
+        eventually("the retake has the name", || fs::read(&place).ok().filter(|it| it == b"two"));
+        assert_eq!(published(&cluster, "f").unwrap(), b"two");
+        let replaced = kept(&cluster.path("reel"), "replaced").into_keys();
+        assert_eq!(Vec::from_iter(replaced.flat_map(fs::read)), [b"one"]);
+        assert_eq!(put(&cluster, &cap, "three", "f").code, 0);
     }
 }

@@ -6,14 +6,14 @@ use std::io::Write;
 use countdown_client::Client;
 use countdown_model::Refusal;
 use countdown_model::command::{Command, Done};
-use rustix::process::{Signal, kill_process, test_kill_process};
+use rustix::process::{Signal, kill_process};
 
-use super::faults::inject;
-use super::{grant, published, put, receiving, served, staged_bytes};
+use super::faults::{inject, put_until_killed};
+use super::{grant, log_of, published, put, receiving, served, staged_bytes};
 use crate::common::{Cluster, MIB, Process, copy_folder, eventually, noise, pause, skip, write};
 
 const FOLDERS_TURN: &str = "reel/.countdown/reel/turn";
-/// A publication syncs this after the rename, and before it asks the grantors.
+/// A publication syncs this after it has logged its intent, and before it asks the grantors.
 const BOUND: Option<&str> = Some("homes/admin/library/bound");
 const STRACE: &str = "strace, and leave to attach it";
 
@@ -38,7 +38,7 @@ fn slow_put(cluster: &Cluster, cap: &str) -> Option<(Process, Process)> {
 fn behind_a_suspended_command_put_and_share_exit_6_and_the_confirmed_take_stays() {
     let behind = |lock| {
         let cluster = receiving(0);
-        let cap = grant(&cluster, "4");
+        let cap = grant(&cluster, "5");
         assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
         let suspended = hold(&cluster, lock);
         let mut share = Process::spawn(&mut cluster.admin().command("share reel --name reel"));
@@ -46,7 +46,8 @@ fn behind_a_suspended_command_put_and_share_exit_6_and_the_confirmed_take_stays(
         assert_eq!(eventually("the share ends", || share.exit_code()), 6);
         assert_eq!(published(&cluster, "f").unwrap(), b"one");
         drop(suspended);
-        assert_eq!(put(&cluster, &cap, "two", "f").code, 0, "the wait cost no unit");
+        assert_eq!(put(&cluster, &cap, "two", "f").code, 0);
+        assert_eq!(served(&cluster, &cap), 2 + 2, "the wait cost no unit");
     };
     std::thread::scope(|threads| {
         threads.spawn(|| behind(FOLDERS_TURN));
@@ -106,7 +107,7 @@ fn a_file_that_changes_behind_the_pieces_that_were_sent_is_not_delivered() {
 }
 
 #[test]
-fn a_delivery_that_cannot_be_published_is_taken_back_and_its_repeat_pays_for_no_piece() {
+fn a_delivery_that_cannot_be_published_leaves_no_name_and_its_repeat_is_free() {
     let cluster = receiving(0);
     let [cap, revoked] = ["99", "99"].map(|it| grant(&cluster, it));
     assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
@@ -117,57 +118,63 @@ fn a_delivery_that_cannot_be_published_is_taken_back_and_its_repeat_pays_for_no_
     drop(fault);
     assert_eq!(published(&cluster, "f").unwrap(), b"one");
     assert_eq!(put(&cluster, &cap, "two", "f").code, 0);
-    assert_eq!(served(&cluster, &cap), 2 + 2 + 1);
+    assert_eq!(served(&cluster, &cap), 2 + 2);
     cluster.admin().ok("share reel --name reel");
     assert!(published(&cluster, "new/g").is_none() && !cluster.path("reel/new").exists());
 }
 
 #[test]
-fn revoke_wait_does_not_succeed_while_a_file_may_yet_be_published() {
+fn a_revocation_stops_a_version_that_is_made_already_but_not_the_other_deliveries_in_it() {
     let cluster = receiving(0);
-    let cap = grant(&cluster, "99");
+    let caps = ["99", "99"].map(|it| grant(&cluster, it));
     write(cluster.path("f"), "frame");
+    let turn =
+        countdown_host::Turn::take(File::create(cluster.path(FOLDERS_TURN)).unwrap()).unwrap();
+    let start =
+        |cap| Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f --path {cap}")));
+    let writers = caps.each_ref().map(start);
+    eventually("both are staged", || (staged_bytes(&cluster) == 10).then_some(()));
     let Some(stall) = inject(&cluster, "fsync:delay_enter=600s", BOUND) else {
         return skip(STRACE);
     };
-    let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
-    eventually("it is renamed", || cluster.path("reel/f").metadata().ok());
-    assert_eq!(cluster.admin().run(&format!("revoke {cap} --wait")).code, 6);
+    drop(turn);
+    let log = || fs::read_to_string(log_of(&cluster)).ok();
+    let is_intended = |cap: &&String| log().unwrap().contains(&format!("\"path\":\"{cap}\""));
+    let revoked = eventually("a version is made", || caps.iter().find(is_intended));
+    cluster.admin().ok(&format!("revoke {revoked} --wait"));
     drop(stall);
-    assert_eq!(eventually("the put ends", || writer.exit_code()), 0);
-    cluster.admin().ok(&format!("revoke {cap} --wait"));
+    for (cap, mut writer) in caps.iter().zip(writers) {
+        let (code, is_kept) = (eventually("the put ends", || writer.exit_code()), cap != revoked);
+        assert_eq!(code, if is_kept { 0 } else { 4 });
+        assert_eq!(
+            [published(&cluster, cap).is_some(), cluster.path("reel").join(cap).exists()],
+            [is_kept; 2]
+        );
+    }
 }
 
 #[test]
-fn neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_renamed() {
+fn neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_not_committed() {
     for (path, before) in [("new/f", None), ("retake", Some(b"one".to_vec()))] {
         let cluster = receiving(0);
         let cap = grant(&cluster, "99");
         assert_eq!(put(&cluster, &cap, "one", "retake").code, 0);
-        let Some(mut strace) = inject(&cluster, "fsync:signal=KILL", BOUND) else {
+        let Some(strace) = inject(&cluster, "fsync:signal=KILL", BOUND) else {
             return skip(STRACE);
         };
         write(cluster.path("bad"), "bad");
-        let mut writer =
-            Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} bad --path {path}")));
-        eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
-        writer.kill();
-        if test_kill_process(cluster.pid("admin")).is_ok() {
-            cluster.kill("admin");
-        }
-        let in_folder = || fs::read(cluster.path("reel").join(path)).ok();
-        assert_eq!(in_folder().unwrap(), b"bad");
+        put_until_killed(&cluster, strace, &format!("put {cap} bad --path {path}"));
         cluster.admin().ok(&format!("revoke {cap}"));
 
         write(cluster.path("reel/own"), "the owner's");
         copy_folder(&cluster.path("reel"), &cluster.path("copy"));
         for folder in ["copy", "reel"] {
-            let shared = cluster.admin().run(&format!("share {folder} --name reel"));
-            assert!(shared.code == 0 && shared.stderr.contains("never confirmed"), "{shared:?}");
+            cluster.admin().ok(&format!("share {folder} --name reel"));
         }
         cluster.restart("admin");
-        eventually("it is taken back", || (in_folder() == before).then_some(()));
+        eventually("it is swept", || (staged_bytes(&cluster) == 0).then_some(()));
         cluster.admin().ok("share reel --name reel");
+        assert_eq!(fs::read(cluster.path("reel").join(path)).ok(), before);
         assert_eq!(published(&cluster, path), before);
         assert!(published(&cluster, "own").is_some() && !cluster.path("reel/new").exists());
     }
@@ -229,7 +236,7 @@ fn a_members_put_outlasts_the_renewal_of_its_leaf_but_not_its_revocation() {
         let cap = admin.ok("grant reel --to team:farm --writes 999");
         let Some((mut writer, slow)) = slow_put(&cluster, &cap) else { return skip(STRACE) };
         let staged = super::kept(&cluster.path("reel"), "staged").pop_first().unwrap().0;
-        let leaf = staged.parent().unwrap().file_name().unwrap().display();
+        let leaf = staged.to_str().unwrap().rsplit('-').next().unwrap();
         admin.ok(&format!("{change} {leaf}"));
         drop(slow);
         assert_eq!(eventually("the put ends", || writer.exit_code()), code);
@@ -260,50 +267,40 @@ fn a_put_outlasts_the_long_turn_of_a_user_who_may_only_read_the_folder() {
 
 /// The kernel may send a dead receiver's last packet again. The grantors know a copy by its name alone.
 #[tokio::test]
-async fn a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back() {
-    let kill = "fsync:signal=KILL";
-    for (fault, is_folder_away) in [("fsync:error=ENOSPC", false), (kill, false), (kill, true)] {
+async fn a_late_copy_of_a_commit_is_refused_once_the_receiver_has_given_it_up() {
+    for fault in ["fsync:error=ENOSPC", "fsync:signal=KILL"] {
         let cluster = receiving(0);
         let (cap, admin) = (grant(&cluster, "99"), Client::open(&cluster.admin().home).unwrap());
-        let record = cluster.admin().home.join("announcing-reel.json");
-        let send_a_copy = async || {
-            let mut stored: serde_json::Value =
-                serde_json::from_slice(&fs::read(&record).unwrap()).unwrap();
-            let name = serde_json::from_value(stored["request"].take());
-            let share = "reel".parse().unwrap();
+        let last_intent = || {
+            let log = fs::read_to_string(log_of(&cluster)).unwrap();
+            let line = log.lines().rfind(|it| it.starts_with("{\"intended\""))?;
+            Some(serde_json::from_str::<serde_json::Value>(line).ok()?["intended"].take())
+        };
+        let send_a_copy = async |mut intent: serde_json::Value| {
+            let (name, share) =
+                (serde_json::from_value(intent["request"].take()), "reel".parse().unwrap());
             admin
                 .group()
                 .named_command(name.unwrap(), Command::Receive { share, scope: None })
                 .await
         };
         assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
-        assert!(matches!(send_a_copy().await, Ok(Done::Published(_))));
+        assert!(matches!(send_a_copy(last_intent().unwrap()).await, Ok(Done::Published(_))));
 
-        let Some(mut strace) = inject(&cluster, fault, BOUND) else { return skip(STRACE) };
+        let Some(strace) = inject(&cluster, fault, BOUND) else { return skip(STRACE) };
         write(cluster.path("f"), "two");
-        let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
         if fault.ends_with("KILL") {
-            eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
-            writer.kill();
-            if test_kill_process(cluster.pid("admin")).is_ok() {
-                cluster.kill("admin");
-            }
-            if is_folder_away {
-                fs::rename(cluster.path("reel"), cluster.path("away")).unwrap();
-            }
-            cluster.restart("admin");
-            cluster.admin().ok(&format!("revoke {cap} --wait"));
-            assert_eq!(send_a_copy().await, Err(Refusal::Revoked), "away: {is_folder_away}");
-            if is_folder_away {
-                fs::rename(cluster.path("away"), cluster.path("reel")).unwrap();
-            }
+            put_until_killed(&cluster, strace, &format!("put {cap} f"));
         } else {
-            assert_eq!(eventually("the put ends", || writer.exit_code()), 6);
+            cluster.agent(1).refused(6, &format!("put {cap} f"));
+            cluster.kill("admin");
         }
-        eventually("it is taken back", || {
-            fs::read(cluster.path("reel/f")).ok().filter(|it| it == b"one")
-        });
-        assert_eq!(send_a_copy().await, Err(Refusal::Revoked), "{fault}");
+        let intent = last_intent().unwrap();
+        cluster.restart("admin");
+        let is_given_up = || last_intent().is_none_or(|it| it["steps"] == serde_json::json!([]));
+        eventually("it is given up", || is_given_up().then_some(()));
+        assert_eq!(send_a_copy(intent).await, Err(Refusal::Revoked), "{fault}");
+        assert_eq!(fs::read(cluster.path("reel/f")).unwrap(), b"one");
     }
 }
 

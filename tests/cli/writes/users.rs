@@ -132,9 +132,11 @@ fn the_files_of_a_private_folder_stay_private_while_they_are_staged_or_kept() {
             .shell(cluster, "mkdir reel/bids && chgrp $(id -g) reel/bids && chmod 2700 reel/bids"),
     );
     SERVER.ok(cluster, "receive reel");
-    let cap = super::grant(cluster, "5");
-    for (text, code) in [("price: 1", 0), ("price: 2", 0), ("price: 3", 5)] {
-        assert_eq!(put(cluster, &cap, text, "bids/bid").code, code);
+    let cap = super::grant(cluster, "6");
+    for (text, path, code) in
+        [("price: 1", "bid", 0), ("price: 2", "bid", 0), ("price: 3", "new/bid", 5)]
+    {
+        assert_eq!(put(cluster, &cap, text, &format!("bids/{path}")).code, code);
     }
     let found =
         |user: User| Ran::of(&mut user.shell(cluster, "grep -rsh price: reel"), "").stdout.len();
@@ -150,6 +152,49 @@ fn a_user_whom_an_acl_shuts_out_of_a_folder_cannot_read_its_replaced_files() {
     succeed(SERVER.shell(cluster, "mkdir reel/bids"));
     let mut shut_out = cluster.command("setfacl");
     shut_out.args(["-m", &format!("u:{}:---", STUDIO + ARTIST.0), "reel/bids"]);
+    if !shut_out.status().is_ok_and(|it| it.success()) {
+        return skip("setfacl, and a disk with ACLs");
+    }
+    SERVER.ok(cluster, "receive reel");
+    let cap = super::grant(cluster, "9");
+    assert_eq!(["price: 1", "price: 2"].map(|it| put(cluster, &cap, it, "bids/bid").code), [0, 0]);
+    let found =
+        |user: User| Ran::of(&mut user.shell(cluster, "grep -rsh price: reel"), "").stdout.len();
+    assert_eq!([found(SERVER), found(ARTIST)], [2 * "price: 1\n".len(), 0]);
+}
+
+#[test]
+fn a_server_that_cannot_write_in_the_top_folder_takes_deliveries_below_it() {
+    let Some((_serving, cluster)) = &studio(0o755) else { return skip("root") };
+    succeed(ARTIST.shell(cluster, "mkdir -m 777 reel/renders"));
+    SERVER.ok(cluster, &format!("{SHARE} --settle 0"));
+    SERVER.ok(cluster, "receive reel");
+    let cap = super::grant(cluster, "99");
+    let tries = [("one", "renders/v1/f"), ("two", "renders/v1/f"), ("x", "top")];
+    assert_eq!(tries.map(|(text, path)| put(cluster, &cap, text, path).code), [0, 0, 6]);
+    SERVER.ok(cluster, &format!("{SHARE} --settle 0"));
+    assert_eq!(
+        [published(cluster, "renders/v1/f"), published(cluster, "top")],
+        [Some(b"two".into()), None]
+    );
+}
+
+#[test]
+fn a_retake_that_a_sticky_folder_forbids_is_refused_before_it_is_published() {
+    let Some((_serving, cluster)) = &studio(0o3775) else { return skip("root") };
+    SERVER.ok(cluster, "receive reel");
+    let cap = super::grant(cluster, "99 --overwrite");
+    assert_eq!(put(cluster, &cap, "retake", "plate0 --replace").code, 6);
+    assert_eq!(published(cluster, "plate0").unwrap(), b"plate");
+}
+
+/// No ACL of any kind need be read for that.
+#[test]
+fn a_delivered_file_inherits_the_default_acl_of_its_folder() {
+    let Some((_serving, cluster)) = &studio(0o2775) else { return skip("root") };
+    succeed(SERVER.shell(cluster, "mkdir reel/bids"));
+    let mut shut_out = cluster.command("setfacl");
+    shut_out.args(["-m", &format!("d:u:{}:---", STUDIO + ARTIST.0), "reel/bids"]);
     if !shut_out.status().is_ok_and(|it| it.success()) {
         return skip("setfacl, and a disk with ACLs");
     }

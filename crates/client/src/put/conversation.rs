@@ -1,4 +1,4 @@
-//! One connection to a receiver, with all its items in flight together.
+//! One connection to a receiver, with all its changes in flight together.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -6,15 +6,14 @@ use std::convert::Infallible;
 use countdown_model::delivery::{self, FromReceiver, PIECE_BYTES, ToReceiver};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
-use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{CapId, Refusal};
+use countdown_model::{CapId, Outcome, Refusal, SharePath};
 use countdown_wire::{Connection, FrameReader, FrameWriter, Network};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::plan::Item;
-use super::task::{Put, State, Task, stopped};
+use super::plan::Change;
+use super::task::{Put, Setback, Task, stopped};
 use crate::peers::escaped;
 use crate::timing::PROGRESS_LIMIT;
 
@@ -31,6 +30,8 @@ struct Conversation<'a> {
     partial: BTreeSet<usize>,
     /// Those of them whose next piece the receiver has named.
     asked_for: VecDeque<(usize, u64)>,
+    /// The gravest so far.
+    setback: Option<Setback>,
 }
 
 pub async fn open(
@@ -50,35 +51,41 @@ pub async fn open(
     }
 }
 
-/// Sends each task that is open, and notes its answer. It sends no more once the count is at its end.
-pub async fn deliver(
+/// Makes each task ready. It sends no more after a refusal, as nothing could then be committed.
+pub async fn stage(
     connection: &mut Connection,
     tasks: &mut [Task],
     options: &Put<'_>,
-) -> Result<(), Refusal> {
-    let unsent = (0..tasks.len()).filter(|at| matches!(tasks[*at].state, State::Open(_))).collect();
-    let (unanswered, partial, asked_for) = Default::default();
-    let mut all = Conversation { tasks, options, unsent, unanswered, partial, asked_for };
+) -> Result<(), Setback> {
+    let unsent = (0..tasks.len()).filter(|at| !tasks[*at].is_ready).collect();
+    let (unanswered, partial, asked_for, setback) = Default::default();
+    let mut all = Conversation { tasks, options, unsent, unanswered, partial, asked_for, setback };
     let (heard, mut answers) = mpsc::channel(delivery::UNANSWERED);
     let ended = tokio::select! {
         ended = all.talk(&mut connection.writer, &mut answers) => ended,
         Err(refusal) = listen(&mut connection.reader, heard) => Err(refusal),
     };
     std::iter::from_fn(|| answers.try_recv().ok()).for_each(|answer| all.on_answer(answer));
-    ended
+    if let Err(refusal) = ended {
+        all.note(refusal.into());
+    }
+    all.setback.map_or(Ok(()), Err)
 }
 
-/// Fails with [`Refusal::NoPeer`] if the receiver is lost.
-pub async fn await_mirrors(
+/// Sends one request while no other is open. Returns its last answer, and the frames that it says are left.
+pub async fn ask(
     connection: &mut Connection,
-    files: &[AwaitedFile],
-) -> Result<(), Refusal> {
-    let request = ToReceiver::AwaitMirrors { id: 0, files: files.to_vec() };
+    request: ToReceiver,
+) -> Result<(FromReceiver, Vec<SharePath>), Setback> {
     connection.writer.send(&request).await.map_err(|_| Refusal::NoPeer)?;
-    match next_answer(&mut connection.reader).await {
-        Ok(FromReceiver::Done { .. }) => Ok(()),
-        Ok(FromReceiver::Refused { refusal, .. }) => Err(escaped(refusal)),
-        _ => Err(Refusal::NoPeer),
+    let mut left = Vec::new();
+    loop {
+        match next_answer(&mut connection.reader).await? {
+            FromReceiver::Left { paths, .. } => left.extend(paths),
+            FromReceiver::Busy { .. } => return Err(Setback::Busy),
+            FromReceiver::Refused { refusal, .. } => return Err(escaped(refusal).into()),
+            answer => return Ok((answer, left)),
+        }
     }
 }
 
@@ -110,7 +117,7 @@ impl Conversation<'_> {
         while !(self.unsent.is_empty() && self.unanswered.is_empty()) {
             let next = self.next_request();
             if let Some((request, at, offset)) = &next {
-                let piece = read_piece(self.tasks[*at].item.clone(), *offset).await?;
+                let piece = read_piece(self.tasks[*at].change.clone(), *offset).await?;
                 socket.push_bytes(request, &piece).map_err(|_| Refusal::NoPeer)?;
                 self.tasks[*at].advance(offset + piece.len() as u64, self.options);
             }
@@ -140,45 +147,56 @@ impl Conversation<'_> {
         let at = self.unsent.pop_front_if(|_| has_room)?;
         self.unanswered.insert(at);
         self.partial.extend((self.tasks[at].size() > PIECE_BYTES).then_some(at));
-        let (id, Item { path, content, .. }) = (at as u64, self.tasks[at].item.clone());
-        let request = match content {
-            Some(content) => ToReceiver::File { id, path, content, replace: self.options.replace },
-            None => ToReceiver::Folder { id, path },
-        };
-        Some((request, at, 0))
+        let Change { path, action, replace, .. } = self.tasks[at].change.clone();
+        Some((ToReceiver::Add { id: at as u64, path, action, replace }, at, 0))
     }
 
     fn on_answer(&mut self, answer: FromReceiver) {
-        let (id, state) = match answer {
-            FromReceiver::Alive => return,
+        let (id, setback) = match answer {
+            FromReceiver::Alive | FromReceiver::Left { .. } | FromReceiver::Committed { .. } => {
+                return;
+            }
             FromReceiver::More { id, offset } => {
                 if self.partial.contains(&(id as usize)) {
                     let task = &mut self.tasks[id as usize];
-                    task.staged = task.staged.max(offset.min(task.size()));
+                    task.gain = task.gain.max(offset.min(task.size()));
                     self.asked_for.push_back((id as usize, offset));
                 }
                 return;
             }
-            FromReceiver::Done { id, is_new } => (id, State::Done { is_new }),
-            FromReceiver::Busy { id } => (id, State::Open(None)),
-            FromReceiver::Refused { id, refusal } => (id, State::after(escaped(refusal))),
+            FromReceiver::Done { id } => (id, None),
+            FromReceiver::Busy { id } => (id, Some(Setback::Busy)),
+            FromReceiver::Refused { id, refusal } => (id, Some(escaped(refusal).into())),
         };
         if !self.unanswered.remove(&(id as usize)) {
             return;
         }
         self.partial.remove(&(id as usize));
-        // After a passing refusal, the next try sends the rest.
-        if state.ends_all() || matches!(state, State::Open(Some(_))) {
+        let Some(setback) = setback else {
+            let task = &mut self.tasks[id as usize];
+            task.advance(task.size(), self.options);
+            (task.is_ready, task.gain) = (true, task.size() + 1);
+            return;
+        };
+        // The next try sends the rest.
+        if setback != Setback::Busy {
             self.unsent.clear();
         }
-        let task = &mut self.tasks[id as usize];
-        if matches!(state, State::Done { .. }) {
-            task.advance(task.size(), self.options);
+        // The user may well choose other names, so no long file is finished in vain.
+        if matches!(&setback, Setback::Refused(it) if it.outcome() == Outcome::BadInput) {
+            self.unanswered = &self.unanswered - &std::mem::take(&mut self.partial);
         }
-        task.state = state;
+        self.note(setback);
+    }
+
+    fn note(&mut self, setback: Setback) {
+        let gravity = |it: &Setback| (!it.is_passing(), *it != Setback::Busy);
+        if self.setback.as_ref().is_none_or(|it| gravity(it) < gravity(&setback)) {
+            self.setback = Some(setback);
+        }
     }
 }
 
-async fn read_piece(item: Item, offset: u64) -> Result<Vec<u8>, Refusal> {
-    spawn_blocking(move || item.read_piece(offset)).await.map_err(stopped)?
+async fn read_piece(change: Change, offset: u64) -> Result<Vec<u8>, Refusal> {
+    spawn_blocking(move || change.read_piece(offset)).await.map_err(stopped)?
 }

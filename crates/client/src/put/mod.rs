@@ -7,102 +7,133 @@ mod task;
 use std::path::Path;
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::delivery::{FRAME_BYTES, Replace};
+use countdown_model::delivery::{self, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, Receiving, Rights};
-use countdown_model::{Backoff, CapId, Name, Refusal, Scope, SharePath};
+use countdown_model::{Backoff, CapId, Name, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Connection;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-pub use self::task::Put;
-use self::task::{State, Task, is_passing, stopped};
+pub use self::plan::Change;
+pub use self::task::{Delivered, Put};
+use self::task::{Setback, Task, stopped};
 use crate::queries::{ask, ask_all};
 use crate::status::says_revoked;
 use crate::timing::{FIRST_RETRY, MAX_STALL, PROGRESS_LIMIT};
 use crate::{Client, unexpected};
 
-/// What a [`Client::put`] has had synced and published.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
-pub struct Delivered {
-    pub files: u64,
-    pub bytes: u64,
-    /// Those of the files that were there already.
-    pub unchanged: u64,
+/// The changes for one receiver, and the connection that has them ready.
+struct Part {
+    tasks: Vec<Task>,
+    connection: Option<Connection>,
+    /// Whether a commit has had no clear answer.
+    is_in_doubt: bool,
+}
+
+/// How far to take a [`Part`].
+enum Goal<'a> {
+    /// The changes for other receivers go to these.
+    Stage(&'a mut Vec<Task>),
+    Commit(&'a mut Delivered),
 }
 
 impl Client {
-    /// Delivers the file `local` as `to`, or the contents of the folder `local` into `to`. A file that
-    /// is put at the top keeps its name.
-    ///
-    /// Success means that all of it is synced and published. After a failure some files may be, each of
-    /// them whole. Safe to repeat: that costs a unit for each of those, and resumes the others.
+    /// [Plans](Self::plan) a delivery of `local`, and [delivers](Self::deliver) that.
     pub async fn put(
         &self,
         cap: CapId,
         local: &Path,
-        to: &SharePath,
+        to: impl Into<Spelled>,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        let scope = self.writable(cap).await?;
-        let (local, to) = (local.to_owned(), to.clone());
-        let plan = move || {
-            let keeps_name = to.is_root() && local.is_file();
-            plan::items(&local, &if keeps_name { plan::within(&to, &local)? } else { to }, &scope)
-        };
-        let items = spawn_blocking(plan).await.map_err(stopped)??.into_iter();
-        let mut tasks = Vec::from_iter(items.map(Task::of));
-        options.progress.inspect(|tell| tell(0, tasks.iter().map(Task::size).sum()));
+        self.deliver(cap, self.plan(cap, local, to, options.replace).await?, options).await
+    }
 
-        let (mut connections, mut rest) = (Vec::new(), &mut tasks[..]);
+    /// The changes that bring the file `local` to `to`, or the contents of the folder `local` into `to`.
+    /// A file that is put at the top keeps its name. It hashes the files, and is free.
+    pub async fn plan(
+        &self,
+        cap: CapId,
+        local: &Path,
+        to: impl Into<Spelled>,
+        replace: Replace,
+    ) -> Result<Vec<Change>, Refusal> {
+        let (local, to, scope) = (local.to_owned(), to.into(), self.writable(cap).await?);
+        let plan = move || {
+            let keeps_name = to.path().is_root() && local.is_file();
+            plan::changes(
+                &local,
+                &if keeps_name { plan::within(&to, &local)? } else { to },
+                &scope,
+                replace,
+            )
+        };
+        spawn_blocking(plan).await.map_err(stopped)?
+    }
+
+    /// Publishes all `changes` in one version, or none. Where several receivers share the paths, that holds for
+    /// each one's part, and no part is committed before all are staged.
+    ///
+    /// Success means that all is synced and published. Safe to repeat: what is staged is not paid for again.
+    pub async fn deliver(
+        &self,
+        cap: CapId,
+        changes: Vec<Change>,
+        options: Put<'_>,
+    ) -> Result<Delivered, Refusal> {
+        let (mut rest, mut parts) = (tasks_of(changes, &options)?, Vec::new());
+        options.progress.inspect(|tell| tell(0, rest.iter().map(Task::size).sum()));
         while !rest.is_empty() {
-            let (connection, count) = self.deliver_some(cap, rest, &options).await?;
-            if options.waits_for_mirrors {
-                connections.push((
-                    connection,
-                    Vec::from_iter(rest[..count].iter().map(|it| it.item.clone())),
-                ));
-            }
-            rest = &mut rest[count..];
+            let mut part =
+                Part { tasks: std::mem::take(&mut rest), connection: None, is_in_doubt: false };
+            let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest), &options).await;
+            staged.map_err(|it| unpublished(it, false, false))?;
+            parts.push(part);
         }
-        let delivered = summarize(&tasks)?;
-        for (connection, items) in connections {
-            self.await_mirrors(cap, connection, &items).await?;
+        let mut delivered = Delivered::default();
+        for (earlier, part) in parts.iter_mut().enumerate() {
+            let committed = self.pursue(cap, part, Goal::Commit(&mut delivered), &options).await;
+            committed.map_err(|it| unpublished(it, earlier > 0, part.is_in_doubt))?;
+        }
+        for part in parts.into_iter().filter(|_| options.waits_for_mirrors) {
+            self.await_mirrors(cap, part).await?;
         }
         Ok(delivered)
     }
 
-    /// A receiver answers only a connection that has delivered. So after a restart, the first of the `items`
-    /// is repeated for a unit, in a way that cannot replace a later file.
-    async fn await_mirrors(
-        &self,
-        cap: CapId,
-        mut connection: Connection,
-        items: &[plan::Item],
-    ) -> Result<(), Refusal> {
-        let file = |it: &plan::Item| {
-            it.content.map(|of| AwaitedFile::new(it.path.clone(), of.size, of.hash))
+    /// A receiver answers only a connection that has delivered. So after a restart, the first file is repeated
+    /// for a unit, in a way that cannot replace a later one.
+    async fn await_mirrors(&self, cap: CapId, mut part: Part) -> Result<(), Refusal> {
+        let file = |it: &Task| {
+            it.change
+                .action
+                .content()
+                .map(|of| AwaitedFile::new(it.path().clone(), of.size, of.hash))
         };
-        let (item, files) = (&items[0], Vec::from_iter(items.iter().filter_map(file)));
+        let files = Vec::from_iter(part.tasks.iter().filter_map(file));
+        part.tasks.retain(|it| file(it).is_some());
+        part.tasks.truncate(1);
         let mut pages = files.chunks(FRAME_BYTES / AwaitedFile::MAX_BYTES).peekable();
-        let replace = item.content.map_or(Replace::Own, |it| Replace::If(it.hash));
-        let options = Put { replace, ..Put::default() };
         let lost =
             "it is published, but the receiver was lost before the mirrors had it; put it again";
-        while let Some(page) = pages.peek() {
-            let answer = conversation::await_mirrors(&mut connection, page).await;
-            if answer != Err(Refusal::NoPeer) {
-                answer?;
-                pages.next();
-                continue;
+        while let (Some(page), Some(connection)) = (pages.peek(), &mut part.connection) {
+            let request = ToReceiver::AwaitMirrors { id: 0, files: page.to_vec() };
+            match conversation::ask(connection, request).await {
+                Ok(_) => _ = pages.next(),
+                Err(Setback::Refused(refusal)) if refusal != Refusal::NoPeer => {
+                    return Err(refusal);
+                }
+                Err(_) => {
+                    (part.connection, part.tasks[0].change.replace) =
+                        (None, Replace::If(files[0].hash));
+                    let goal = Goal::Commit(&mut Delivered::default());
+                    let repeated = self.pursue(cap, &mut part, goal, &Put::default()).await;
+                    repeated.map_err(|_| Refusal::Unavailable(lost.into()))?;
+                }
             }
-            let mut repeat = [Task::of(item.clone())];
-            connection = match self.deliver_some(cap, &mut repeat, &options).await {
-                Ok((connection, _)) if summarize(&repeat).is_ok() => connection,
-                _ => return Err(Refusal::Unavailable(lost.into())),
-            };
         }
         Ok(())
     }
@@ -129,35 +160,44 @@ impl Client {
         self.group().command(Command::Receive { share, scope }).await.map(drop)
     }
 
+    /// The deliveries that made a version, each with its writer. Empty if an owner shared it, or they are forgotten.
+    pub async fn authors(
+        &self,
+        share: Name,
+        number: u64,
+    ) -> Result<Vec<(Name, writing::Delivery)>, Refusal> {
+        ask!(self.group(), Query::Authors { share, number }, Authors)
+    }
+
     /// What this device takes deliveries for.
     pub async fn receiving(&self) -> Result<Vec<Receiving>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Receiving { cursor }, Receiving)
     }
 
-    /// Settles the tasks of the first task's receiver, which it moves to the front. Returns their count.
-    async fn deliver_some(
+    /// Tries again on a new connection for as long as the receiver gets on.
+    async fn pursue(
         &self,
         cap: CapId,
-        tasks: &mut [Task],
+        part: &mut Part,
+        mut goal: Goal<'_>,
         options: &Put<'_>,
-    ) -> Result<(Connection, usize), Refusal> {
+    ) -> Result<(), Refusal> {
         let (mut deadline, mut retries) = (None, Backoff::new(FIRST_RETRY, MAX_STALL));
+        let gain = |part: &Part| part.tasks.iter().map(|it| it.gain).sum::<u64>();
         loop {
-            let before = gain(tasks);
-            let refusal = match self.try_once(cap, tasks, options).await {
-                Ok(settled) => return Ok(settled),
-                Err(refusal) => refusal,
+            let before = gain(part);
+            let Err(setback) = self.try_once(cap, part, &mut goal, options).await else {
+                return Ok(());
             };
-            deadline.take_if(|_| gain(tasks) > before);
-            let is_late = Instant::now() > *deadline.get_or_insert(Instant::now() + PROGRESS_LIMIT);
-            let is_busy = tasks.iter().any(|it| refusal == busy(&it.item.path));
-            // A team's member goes on under the leaf that has replaced its own.
-            let is_renewed = refusal == Refusal::Revoked && self.writable(cap).await.is_ok();
-            if is_late || !(is_busy || is_renewed || is_passing(&refusal)) {
-                return Err(self.explain(cap, &tasks[0].item.path, refusal).await);
+            if gain(part) > before {
+                deadline = None;
             }
-            for task in tasks.iter_mut().filter(|it| it.state.ends_all()) {
-                task.state = State::Open(None);
+            let is_late = Instant::now() > *deadline.get_or_insert(Instant::now() + PROGRESS_LIMIT);
+            // A team's member goes on under the leaf that has replaced its own.
+            let is_renewed = setback == Refusal::Revoked.into() && self.writable(cap).await.is_ok();
+            if is_late || !(is_renewed || setback.is_passing()) {
+                let Setback::Refused(refusal) = setback else { return Err(busy()) };
+                return Err(self.explain(cap, part.tasks[0].path(), refusal).await);
             }
             sleep(retries.next_jittered(rand::random())).await;
         }
@@ -166,28 +206,35 @@ impl Client {
     async fn try_once(
         &self,
         cap: CapId,
-        tasks: &mut [Task],
+        Part { tasks, connection: kept, is_in_doubt }: &mut Part,
+        goal: &mut Goal<'_>,
         options: &Put<'_>,
-    ) -> Result<(Connection, usize), Refusal> {
-        let routes = self.receivers(cap).await?;
-        let first = routes.mirrors.into_iter().find(|it| it.scope.covers(&tasks[0].item.path));
-        let Mirror { endpoint, scope, .. } = first.ok_or(Refusal::NoPeer)?;
-        tasks.sort_by_key(|it| !scope.covers(&it.item.path));
-        let count = tasks.partition_point(|it| scope.covers(&it.item.path));
-        let tasks = &mut tasks[..count];
-        let mut connection =
-            conversation::open(&**self.group().network(), &endpoint, routes.leaf).await?;
-        let ended = conversation::deliver(&mut connection, tasks, options).await;
-        if let Some(State::Refused(end)) = tasks.iter().map(|it| &it.state).find(|it| it.ends_all())
-        {
-            return Err(end.clone());
+    ) -> Result<(), Setback> {
+        let mut connection = match kept.take() {
+            Some(connection) => connection,
+            None => {
+                let routes = self.receivers(cap).await?;
+                let first = routes.mirrors.into_iter().find(|it| it.scope.covers(tasks[0].path()));
+                let Mirror { endpoint, scope, .. } = first.ok_or(Refusal::NoPeer)?;
+                if let Goal::Stage(others) = goal {
+                    others.extend(tasks.extract_if(.., |it| !scope.covers(it.path())));
+                }
+                tasks.iter_mut().for_each(|it| it.is_ready = false);
+                conversation::open(&**self.group().network(), &endpoint, routes.leaf).await?
+            }
+        };
+        conversation::stage(&mut connection, tasks, options).await?;
+        match goal {
+            Goal::Stage(_) => add_deletions(&mut connection, tasks, options).await?,
+            Goal::Commit(delivered) => {
+                let committed = commit(&mut connection, tasks, options, delivered).await;
+                *is_in_doubt |=
+                    committed.as_ref().is_err_and(|it| it.is_passing() && *it != Setback::Busy);
+                committed?;
+            }
         }
-        ended?;
-        let trouble = tasks.iter().find_map(|it| match &it.state {
-            State::Open(why) => Some(why.clone().unwrap_or_else(|| busy(&it.item.path))),
-            _ => None,
-        });
-        trouble.map_or(Ok((connection, count)), Err)
+        *kept = Some(connection);
+        Ok(())
     }
 
     async fn receivers(&self, cap: CapId) -> Result<Routes, Refusal> {
@@ -213,37 +260,68 @@ impl Client {
     }
 }
 
-fn busy(path: &SharePath) -> Refusal {
-    Refusal::Unavailable(format!("another delivery of `{path}` is not finished; try later"))
-}
-
-/// Rises only when a receiver gets on.
-fn gain(tasks: &[Task]) -> u64 {
-    let gain =
-        |it: &Task| if matches!(it.state, State::Open(_)) { it.staged } else { it.size() + 1 };
-    tasks.iter().map(gain).sum()
-}
-
-fn summarize(tasks: &[Task]) -> Result<Delivered, Refusal> {
-    let (mut delivered, mut refused) = (Delivered::default(), Vec::new());
-    for task in tasks {
-        match &task.state {
-            State::Refused(refusal) => refused.push(refusal),
-            State::Done { is_new } if task.item.content.is_some() => {
-                delivered.files += 1;
-                delivered.bytes += task.size();
-                delivered.unchanged += u64::from(!is_new);
-            }
-            _ => {}
-        }
+fn tasks_of(mut changes: Vec<Change>, options: &Put) -> Result<Vec<Task>, Refusal> {
+    delivery::require_short_message(options.message)?;
+    if changes.len() > delivery::CHANGES {
+        return Err(Refusal::over_limit("files in one delivery", delivery::CHANGES));
     }
-    match refused[..] {
-        [] => Ok(delivered),
-        [only] if delivered.files == 0 => Err(only.clone()),
-        [first, ..] => Err(Refusal::BadInput(format!(
-            "{first} ({} refused, {} delivered)",
-            refused.len(),
-            delivered.files
-        ))),
+    changes.sort_by(|one, other| one.path.cmp(&other.path));
+    if let Some([twice, _]) = changes.windows(2).find(|it| it[0].path.path() == it[1].path.path()) {
+        let why = format!("one delivery has `{}` twice; nothing was sent", twice.path);
+        return Err(Refusal::BadInput(why));
+    }
+    Ok(changes.into_iter().map(Task::of).collect())
+}
+
+/// Stages those that [`Put::deletes_left`] picks.
+async fn add_deletions(
+    connection: &mut Connection,
+    tasks: &mut Vec<Task>,
+    options: &Put<'_>,
+) -> Result<(), Setback> {
+    let Some(is_picked) = options.deletes_left else { return Ok(()) };
+    let (_, left) = conversation::ask(connection, ToReceiver::ListLeft { id: 0 }).await?;
+    let picked = left.iter().filter(|it| is_picked(it));
+    tasks.extend(picked.map(|path| Task::of(Change::deletion(path, options.replace))));
+    conversation::stage(connection, tasks, options).await
+}
+
+async fn commit(
+    connection: &mut Connection,
+    tasks: &[Task],
+    options: &Put<'_>,
+    delivered: &mut Delivered,
+) -> Result<(), Setback> {
+    let request =
+        ToReceiver::Commit { id: 0, changes: tasks.len() as u64, message: options.message.into() };
+    let (FromReceiver::Committed { unchanged, deleted, .. }, left) =
+        conversation::ask(connection, request).await?
+    else {
+        return Err(Refusal::NoPeer.into());
+    };
+    delivered.files += tasks.iter().filter_map(|it| it.change.action.content()).count() as u64;
+    delivered.bytes += tasks.iter().map(Task::size).sum::<u64>();
+    delivered.unchanged += unchanged;
+    delivered.deleted += deleted;
+    delivered.left.extend(left);
+    Ok(())
+}
+
+fn busy() -> Refusal {
+    Refusal::Unavailable("another delivery of these paths is not finished; try later".into())
+}
+
+/// Says what is left of a delivery that has failed, where that is certain. It `is_partial` once another
+/// receiver has committed its part.
+fn unpublished(refusal: Refusal, is_partial: bool, is_in_doubt: bool) -> Refusal {
+    let partly = || format!("another receiver has published its part, but {refusal}");
+    match refusal.outcome() {
+        Outcome::BadInput if is_partial => Refusal::BadInput(partly()),
+        Outcome::BadInput if !is_in_doubt => {
+            Refusal::BadInput(format!("nothing was published: {refusal}"))
+        }
+        Outcome::Denied if is_partial => Refusal::Denied(partly()),
+        _ if is_partial => Refusal::Unavailable(partly()),
+        _ => refusal,
     }
 }

@@ -6,27 +6,46 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_content::{FileEntry, map_on_all_cores};
-use countdown_model::delivery::{Content, is_a_deleted_files_name, require_writable};
-use countdown_model::{Refusal, Scope, SharePath, escape};
+use countdown_model::delivery::{
+    Action, Content, Replace, Spelled, is_a_deleted_files_name, require_writable,
+};
+use countdown_model::{Refusal, Scope, escape};
 
-/// A file or an empty folder to deliver.
-#[derive(Clone)]
-pub struct Item {
-    pub local: PathBuf,
-    pub path: SharePath,
-    /// `None` for a folder.
-    pub content: Option<Content>,
-    /// The file's, from before it was hashed.
+/// What a delivery does at one path.
+#[derive(Clone, Debug)]
+pub struct Change {
+    pub path: Spelled,
+    pub action: Action,
+    pub replace: Replace,
+    /// Where a file's bytes are.
+    local: PathBuf,
+    /// That file's, from before it was hashed.
     stamp: Option<Stamp>,
 }
 
 /// Changes whenever a file's bytes do, and also with its times or links.
 type Stamp = (u64, u64, [i64; 4]);
 
-impl Item {
+impl Change {
+    /// It costs a unit, and needs the right to replace the file.
+    pub fn deletion(path: impl Into<Spelled>, replace: Replace) -> Self {
+        Self {
+            path: path.into(),
+            action: Action::Delete,
+            replace,
+            local: PathBuf::new(),
+            stamp: None,
+        }
+    }
+
+    /// The file or folder that it was planned from. Empty for a deletion.
+    pub fn local(&self) -> &Path {
+        &self.local
+    }
+
     /// The piece at `offset`. The last one fails if the file has changed since it was hashed.
-    pub fn read_piece(&self, offset: u64) -> Result<Vec<u8>, Refusal> {
-        let Some(content) = self.content else { return Ok(Vec::new()) };
+    pub(super) fn read_piece(&self, offset: u64) -> Result<Vec<u8>, Refusal> {
+        let Some(content) = self.action.content() else { return Ok(Vec::new()) };
         let read = || {
             let (file, mut piece) = (File::open(&self.local)?, vec![0; content.piece_at(offset)]);
             file.read_exact_at(&mut piece, offset)?;
@@ -39,7 +58,12 @@ impl Item {
 }
 
 /// Checks every name before it hashes any file. `local` itself may be a link, and nothing in it.
-pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, Refusal> {
+pub fn changes(
+    local: &Path,
+    to: &Spelled,
+    scope: &Scope,
+    replace: Replace,
+) -> Result<Vec<Change>, Refusal> {
     let kind = fs::metadata(local).map_err(unreadable(local))?.file_type();
     let (mut found, mut waiting) = (Vec::new(), vec![(local.to_owned(), to.clone(), kind)]);
     while let Some((local, path, kind)) = waiting.pop() {
@@ -53,7 +77,8 @@ pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, R
                 let kind = entry.file_type().map_err(unreadable(&local))?;
                 waiting.push((entry.path(), within(&path, &entry.path())?, kind));
             }
-            let is_on_the_way = path.is_root() || (!scope.covers(&path) && scope.reveals(&path));
+            let path = path.path();
+            let is_on_the_way = path.is_root() || (!scope.covers(path) && scope.reveals(path));
             if waiting.len() > before || is_on_the_way {
                 continue;
             }
@@ -66,25 +91,33 @@ pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, R
         found.push((path, local, kind.is_file()));
     }
     found.sort_unstable();
-    if let Some([(path, ..), _]) = found.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+    if let Some([(path, ..), _]) =
+        found.windows(2).find(|pair| pair[0].0.path() == pair[1].0.path())
+    {
         let why = format!("two names for `{path}` differ only in Unicode form; rename one");
         return Err(Refusal::BadInput(why));
     }
-    let item = |(path, local, is_file): (_, PathBuf, bool)| {
+    let change = |(path, local, is_file): (_, PathBuf, bool)| {
         let content =
             is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
         let (content, stamp) = content.unzip();
-        Ok(Item { local, path, content, stamp })
+        Ok(Change {
+            path,
+            action: content.map_or(Action::MakeFolder, Action::Write),
+            replace,
+            local,
+            stamp,
+        })
     };
-    map_on_all_cores(found, item).into_iter().collect()
+    map_on_all_cores(found, change).into_iter().collect()
 }
 
 /// The path that `local` gets in `folder`.
-pub fn within(folder: &SharePath, local: &Path) -> Result<SharePath, Refusal> {
+pub fn within(folder: &Spelled, local: &Path) -> Result<Spelled, Refusal> {
     let name = local.file_name().and_then(|name| name.to_str()).ok_or_else(|| {
         Refusal::BadInput(format!("the name `{}` is not valid UTF-8; rename it", shown(local)))
     })?;
-    folder.join(name.parse::<SharePath>()?.as_str())
+    folder.join(name)
 }
 
 fn content_of(local: &Path) -> io::Result<(Content, Stamp)> {

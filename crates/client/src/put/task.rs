@@ -1,45 +1,60 @@
-//! How far each item of a put has got.
+//! How far each change of a delivery has got.
 
 use countdown_model::delivery::Replace;
-use countdown_model::{Outcome, Refusal};
+use countdown_model::{Refusal, SharePath};
 use tokio::task::JoinError;
 
-use super::plan::Item;
+use super::plan::Change;
 
-/// How [`crate::Client::put`] goes about it.
+/// How [`crate::Client::put`] and [`crate::Client::deliver`] go about it.
 #[derive(Clone, Copy, Default)]
 pub struct Put<'a> {
+    /// For the changes that `put` plans, and for those of `deletes_left`.
     pub replace: Replace,
+    /// The group keeps it with the version.
+    pub message: &'a str,
+    /// Picks those of [`Delivered::left`] that the same version is to delete.
+    pub deletes_left: Option<&'a (dyn Fn(&SharePath) -> bool + Sync)>,
     /// Returns only when every mirror has the files too.
     pub waits_for_mirrors: bool,
     /// Gets the bytes of all files once they are hashed, as `(0, all)`, and then each gain as `(more, 0)`.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
 }
 
-pub struct Task {
-    pub item: Item,
-    pub state: State,
-    /// The most bytes that were sent, and that a receiver has said it has.
-    pub sent: u64,
-    pub staged: u64,
+/// What a delivery has had synced and published.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Delivered {
+    pub files: u64,
+    pub bytes: u64,
+    /// Those of the files that were there already.
+    pub unchanged: u64,
+    pub deleted: u64,
+    /// The receiver's files that differ from a delivered one only in their [frame's number](SharePath::sequence),
+    /// and that this capability could replace. Empty if all delivered names were new.
+    pub left: Vec<SharePath>,
 }
 
-pub enum State {
-    /// With what stopped its last try, unless the path was busy.
-    Open(Option<Refusal>),
-    Done {
-        is_new: bool,
-    },
-    Refused(Refusal),
+pub struct Task {
+    pub change: Change,
+    /// Whether the present connection has it ready for the commit.
+    pub is_ready: bool,
+    /// The most bytes that were sent.
+    sent: u64,
+    /// The most that a receiver has said it has, with one more once it was ready.
+    pub gain: u64,
 }
 
 impl Task {
-    pub fn of(item: Item) -> Self {
-        Self { item, state: State::Open(None), sent: 0, staged: 0 }
+    pub fn of(change: Change) -> Self {
+        Self { change, is_ready: false, sent: 0, gain: 0 }
+    }
+
+    pub fn path(&self) -> &SharePath {
+        self.change.path.path()
     }
 
     pub fn size(&self) -> u64 {
-        self.item.content.map_or(0, |content| content.size)
+        self.change.action.content().map_or(0, |content| content.size)
     }
 
     pub fn advance(&mut self, sent: u64, options: &Put) {
@@ -48,21 +63,27 @@ impl Task {
     }
 }
 
-impl State {
-    pub fn after(refusal: Refusal) -> Self {
-        if is_passing(&refusal) { Self::Open(Some(refusal)) } else { Self::Refused(refusal) }
-    }
+/// Why one try has ended.
+#[derive(Clone, PartialEq)]
+pub enum Setback {
+    /// Another delivery is in the way.
+    Busy,
+    Refused(Refusal),
+}
 
-    /// Whether the other files would fare no better.
-    pub fn ends_all(&self) -> bool {
-        matches!(self, Self::Refused(refusal) if refusal.outcome() != Outcome::BadInput)
+impl From<Refusal> for Setback {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
     }
 }
 
-/// Whether another try is worth it. After a full disk it would only spend more units.
-pub fn is_passing(refusal: &Refusal) -> bool {
-    use Refusal::{NoPeer, NotHere, Superseded, WindowHeld};
-    refusal.is_undecided() || matches!(refusal, NoPeer | NotHere | Superseded | WindowHeld(_))
+impl Setback {
+    /// Whether another try is worth it. After a full disk it would only spend more units.
+    pub fn is_passing(&self) -> bool {
+        use Refusal::{NoPeer, NotHere, Superseded, WindowHeld};
+        let Self::Refused(refusal) = self else { return true };
+        refusal.is_undecided() || matches!(refusal, NoPeer | NotHere | Superseded | WindowHeld(_))
+    }
 }
 
 pub fn stopped(error: JoinError) -> Refusal {

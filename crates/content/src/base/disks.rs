@@ -37,7 +37,7 @@ impl View {
 
 /// Tells a folder from its copies. Where the disk keeps times of birth, a renamed folder keeps its identity,
 /// and one that only takes its path has another.
-pub(crate) fn identity(folder: &Path) -> String {
+pub fn identity(folder: &Path) -> String {
     let by_path = || blake3::hash(folder.as_os_str().as_bytes()).to_hex()[..32].into();
     identity_by_birth(folder).unwrap_or_else(by_path)
 }

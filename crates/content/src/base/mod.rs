@@ -17,7 +17,8 @@ use countdown_model::{GroupId, Hash};
 use serde::{Deserialize, Serialize};
 
 pub use self::dir::RecordDir;
-pub(crate) use self::disks::{Disk, View, identity, identity_by_birth};
+pub use self::disks::identity;
+pub(crate) use self::disks::{Disk, View, identity_by_birth};
 pub use self::later::LaterWork;
 pub use self::losses::Deletions;
 pub(crate) use self::losses::{Tally, put_off, spare};

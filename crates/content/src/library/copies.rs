@@ -111,7 +111,7 @@ impl Library {
     /// Tries the version's own copies, those of its former records, and then the same bytes at the
     /// same path in the newest version. Those keep an older version served after its folder has moved,
     /// or its tree was stored anew. Last it tries the [`recent`] copies, and the file's own path in an adopted
-    /// folder, as the inventory names only one of several equal files. A file that has gone
+    /// folder, as the inventory names only one of several equal files. A delivered file may just have got its name. A file that has gone
     /// may only have been [`renamed`].
     fn search(
         &self,
@@ -144,7 +144,8 @@ impl Library {
             }
         }
         let Some((copy, fault)) = own else { return Ok(Search::NoCopy) };
-        let last = [Some(recent::of(&version.share_dir, &copy)), copy.at_own_path()];
+        let named = version.spelled(wanted.path)?.and_then(|it| copy.named(&it));
+        let last = [Some(recent::of(&version.share_dir, &copy)), copy.at_own_path(), named];
         if let Some(file) = last.iter().flatten().find_map(|it| read(version, it).ok()) {
             return Ok(Search::Found(file));
         }

@@ -114,6 +114,13 @@ impl FileCopy {
         Some(Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } })
     }
 
+    /// The same for a delivery's file, whose name is `spelled` in another Unicode form.
+    pub fn named(&self, spelled: &str) -> Option<Self> {
+        self.spot.site.spelling.as_ref().filter(|it| ***it != *spelled && !spelled.is_ascii())?;
+        let site = self.spot.site.spelled(Some(spelled));
+        Some(Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } })
+    }
+
     /// This copy of `path`, so that it serves for any path with the same bytes.
     pub fn spelled_out(&self, path: &SharePath) -> Self {
         let site = self.spot.site.spelled(Some(self.on_disk(path)));

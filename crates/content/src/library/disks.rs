@@ -67,6 +67,13 @@ impl Library {
         self.layout.share_dir(name).record_of(folder, group).read(scope).map(drop)
     }
 
+    /// Whether `folder` has been shared or fetched, by its own record or the one that this home keeps for it.
+    pub fn has_record(&self, name: &Name, folder: &Path, group: GroupId) -> bool {
+        folder
+            .canonicalize()
+            .is_ok_and(|it| self.layout.share_dir(name).record_of(&it, group).dir().exists())
+    }
+
     /// Adds the disks that are mounted in `folder` now to its record.
     pub fn note_disks(
         &self,

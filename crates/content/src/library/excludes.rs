@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
+use countdown_model::delivery::is_a_hidden_name;
 use countdown_model::{Refusal, SharePath};
 use rustix::fs::{Mode, OFlags};
 
@@ -124,7 +125,10 @@ impl Excludes {
     }
 
     pub(super) fn choose(&self, path: &Path, is_folder: bool) -> Choice {
-        if path.file_name().is_some_and(|name| name == crate::RECORD_FOLDER) {
+        if path
+            .file_name()
+            .is_some_and(|name| name == crate::RECORD_FOLDER || is_a_hidden_name(name))
+        {
             return Choice::Excluded;
         }
         let is_withheld = self.withheld_as(path).is_some_and(|how| how != Withhold::Changes);

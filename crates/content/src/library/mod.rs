@@ -70,7 +70,9 @@ pub use self::originals::originals_in;
 pub use self::problems::Problem;
 pub use self::rereading::Pass;
 pub use self::scan::LeftOut;
-pub use self::sharing::{FoldersRules, Hold, Listed, Proposal, Publishing, ShareOptions};
+pub use self::sharing::{
+    FoldersRules, Hold, Listed, Overlaid, Overlay, Proposal, Publishing, ShareOptions,
+};
 pub use self::withheld::{Withheld, Withhold};
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.

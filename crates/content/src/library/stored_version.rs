@@ -291,6 +291,15 @@ impl StoredVersion {
         })
     }
 
+    /// `path` as its owner has spelled each name.
+    pub fn spelled(&self, path: &SharePath) -> Result<Option<String>, Fault> {
+        let trail = self.top(Wait::Yes)?.get(path)?.map(|found| found.trail);
+        let name = |(folder, position): (Handle<'_>, usize)| {
+            folder.folder().rows[position].spelled().to_owned()
+        };
+        Ok(trail.map(|trail| Vec::from_iter(trail.into_iter().map(name)).join("/")))
+    }
+
     /// The copies of a file for which the record names `own`, in the order in which to try them. An
     /// object comes first, since nobody edits those.
     pub fn copies(

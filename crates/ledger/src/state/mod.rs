@@ -9,6 +9,7 @@ pub mod stopped;
 
 use countdown_catalogue::ancestors::Ancestors;
 use countdown_catalogue::audit::{Trail, WriteRows};
+use countdown_catalogue::authors::Authors;
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::copies::{Copies, SparedVersions};
 use countdown_catalogue::devices::{Device, Devices};
@@ -88,6 +89,7 @@ ledger_of_parts! {
     // Shares and their versions
     3 => shares: Shares,
     28 => publications: Publications,
+    114 => authors: Authors,
     25 => following: Following,
     27 => excludes: Excludes,
     50 => replacements: Replacements,

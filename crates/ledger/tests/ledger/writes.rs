@@ -1,9 +1,9 @@
 //! Capabilities that write, and the owners that receive for them.
 
-use countdown_model::command::{Command, Issue};
+use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::{Answer, AuditFilter, Breadth, Query};
 use countdown_model::refill::Verdict::*;
-use countdown_model::writing::{CREATES, OVERWRITES, Rights};
+use countdown_model::writing::{CREATES, Commit, Delivery, OVERWRITES, Rights};
 use countdown_model::{CapId, GroupId, Hash, Refusal, SharePath};
 
 use crate::world::*;
@@ -139,4 +139,45 @@ fn a_backup_lists_the_receivers_but_a_restore_keeps_none() {
         let restored = World::on(world.ledger.restored_as(GroupId([8; 16]), trusted));
         assert_eq!((received(&restored, "cy"), restored.ledger.check()), (0, Ok(())));
     }
+}
+
+#[test]
+fn a_commit_names_its_authors_and_is_refused_once_one_of_them_is_revoked() {
+    let mut world = with_receiver();
+    let parent = grant_writes(&mut world, "owner", CREATES, 9);
+    let (child, other) =
+        (world.delegate(parent, "bob", 4, false), grant_writes(&mut world, "owner", CREATES, 9));
+    let reads = world.grant("ann", 9);
+    let commit = |world: &mut World, by: &str, root: u8, caps: &[CapId]| {
+        let Ok(Answer::Basis(basis)) = world.query(by, Query::Basis(name("reel"))) else {
+            panic!()
+        };
+        let delivery =
+            |&cap| Delivery { cap, within: SharePath::root(), message: "a retake".into() };
+        let commit = Commit {
+            share: name("reel"),
+            basis,
+            version: Version { root: Hash([root; 32]), files: 1, bytes: 1 },
+            excludes: Default::default(),
+            has_only_part: false,
+            replaced: Vec::new(),
+            deliveries: caps.iter().map(delivery).collect(),
+        };
+        world.ask(by, Command::Commit(commit.into())).map(drop)
+    };
+    assert_eq!(commit(&mut world, "owner", 70, &[child]), Err(Refusal::NotHere));
+    assert_eq!(commit(&mut world, "cy", 70, &[reads]), Err(Refusal::NotYours));
+    assert_eq!(commit(&mut world, "cy", 70, &[child, other]), Ok(()));
+    let number = world.ledger.newest_number(0);
+    let query = || Query::Authors { share: name("reel"), number };
+    assert!(world.query("ann", query()).is_err());
+    let Ok(Answer::Authors(authors)) = world.query("owner", query()) else { panic!() };
+    let authors =
+        Vec::from_iter(authors.iter().map(|(author, it)| (author.as_str(), &*it.message)));
+    assert_eq!(authors, [("bob", "a retake"), ("ann", "a retake")]);
+
+    world.revoke(parent);
+    assert_eq!(commit(&mut world, "cy", 71, &[other, child]), Err(Refusal::Revoked));
+    assert_eq!(world.ledger.newest_number(0), number);
+    assert_eq!(commit(&mut world, "cy", 71, &[other]), Ok(()));
 }

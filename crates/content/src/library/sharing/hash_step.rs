@@ -102,14 +102,12 @@ fn keep_sound_hashes(run: &Run, scan: &mut Scan, earlier: &[&StoredVersion]) -> 
     damaged
 }
 
-/// Unconfirmed deliveries count as unfinished, and for a watch so do files whose changes are withheld.
-/// Returns those.
+/// For a watch, files whose changes are withheld count as unfinished. Returns those.
 fn keep_as_published(scan: &mut Scan, options: &ShareOptions) -> BTreeSet<SharePath> {
     let mut kept = BTreeSet::new();
     let excludes = options.excludes.as_ref().filter(|_| options.watched.is_some());
     let stays = |path: &SharePath| {
-        options.unconfirmed.contains(path)
-            || excludes.is_some_and(|it| it.withheld_as(path.as_str()) == Some(Withhold::Changes))
+        excludes.is_some_and(|it| it.withheld_as(path.as_str()) == Some(Withhold::Changes))
     };
     for item in scan.folders.iter_mut().flat_map(|folder| &mut folder.items) {
         if item.is_file() && stays(&item.path) {

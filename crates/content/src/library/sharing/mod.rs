@@ -1,5 +1,6 @@
 //! Makes a version of an owner's folder.
 
+mod delivered;
 mod folders_rules;
 mod hash_step;
 mod listed;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Scope, SharePath};
 
+pub use self::delivered::{Overlaid, Overlay};
 pub use self::folders_rules::FoldersRules;
 use self::hash_step::{Hashing, hash, require_shareable};
 pub use self::listed::Listed;
@@ -79,7 +81,10 @@ impl Library {
             Some(excludes) => excludes.clone(),
             None => Arc::new(Excludes::of(&run.folder, &[])?),
         };
-        let mut scan = run.scan(&only, &excludes)?;
+        let mut scan = match &options.overlay {
+            Some(overlay) => overlay.scan(&run, &excludes, newest)?,
+            None => run.scan(&only, &excludes)?,
+        };
         comparison.iter().for_each(|it| it.restore_time(&mut scan));
         let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
         private::require_no_folder(&run, &scan, &private)?;
@@ -112,6 +117,7 @@ impl Library {
         let Hashing { read, bytes: hashed_bytes, mut unfinished, damaged } =
             hash(&run, &mut scan, &hashed, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
+        options.overlay.iter().for_each(|it| it.name_files(&mut scan));
         if let Some(earlier) = hashed.first().filter(|_| options.watched.is_some())
             && let Err(error) = super::recent::keep(&run, &mut scan, earlier, &mut unfinished)
         {
@@ -131,7 +137,7 @@ impl Library {
             (unfinished.clone(), excluded.tops.is_empty() && withdrawn.is_empty());
         kept.extend(scan.unshareable_paths(&run.folder).chain(scan.passed_over.clone()));
         if let Some(comparison) = &mut comparison {
-            if !options.deletes_nothing {
+            if options.overlay.is_none() {
                 let withheld = comparison.review_outdated_texts(&scan);
                 leave_out(&mut scan, &withheld);
                 kept.extend(withheld.iter().cloned());
@@ -142,11 +148,9 @@ impl Library {
                 return Err(LibraryError::NoBase);
             }
             kept.extend(unchanged);
-            if !options.deletes_nothing {
+            if options.overlay.is_none() {
                 comparison.hold_rotten_files((&run, &scan));
-            }
-            comparison.review_losses((&run, &scan), &only, newest)?;
-            if !options.deletes_nothing {
+                comparison.review_losses((&run, &scan), &only, newest)?;
                 comparison.add_renames((&run, &scan), &only, newest)?;
                 comparison.add_superseded_files((&run, &scan), newest)?;
             }
@@ -182,7 +186,7 @@ impl Library {
         }
         let proposal = comparison.zip(merge).map(|(mut comparison, merge)| {
             // A watch and a receiver choose their own paths.
-            if options.watched.is_none() && !options.deletes_nothing {
+            if options.watched.is_none() && options.overlay.is_none() {
                 comparison.hold_outdated_items(&only, &merge);
             }
             comparison.proposal(
@@ -297,8 +301,11 @@ fn versions_to_keep_up_with(
     let Some(newest) = options.newest else { return Ok(Vec::new()) };
     let peaks = peaks::note(&run.share_dir, &options.replaced, newest)?;
     let all = [newest].into_iter().chain(peaks).filter(|_| !options.allow_shrink);
-    let excused = if options.deletes_nothing { u64::MAX } else { excluded_bytes };
-    Ok(all.map(|it| Version { bytes: it.bytes.saturating_sub(excused), ..it }).collect())
+    let excuse = |it: Version| match options.overlay {
+        Some(_) => Version { files: 0, bytes: 0, ..it },
+        None => Version { bytes: it.bytes.saturating_sub(excluded_bytes), ..it },
+    };
+    Ok(all.map(excuse).collect())
 }
 
 /// Before hashing: fails if a disk has gone, or too much is lost even if every file can be shared.

@@ -1,13 +1,13 @@
 //! What a caller can ask of a run that shares a folder.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::Scope;
 use countdown_model::command::Version;
-use countdown_model::{Scope, SharePath};
 
+use super::delivered::Overlay;
 use super::proposal::Publishing;
 use crate::library::Excludes;
 use crate::library::finished::Watched;
@@ -35,8 +35,6 @@ pub struct ShareOptions {
     pub allow_shrink: bool,
     /// The same, unless the folder is new, or has lost a disk that is known.
     pub may_lose_half: bool,
-    /// The caller refuses a version that deletes a file, so fewer bytes are no sign of a missing disk.
-    pub deletes_nothing: bool,
     /// For a caller that will come back for the files that are being written. They then stay as
     /// they were. Without this they cannot be shared.
     pub watched: Option<Watched>,
@@ -45,6 +43,6 @@ pub struct ShareOptions {
     pub settle: Option<Duration>,
     /// Folders and files of this device that no version may hold, under any name.
     pub private: Vec<PathBuf>,
-    /// Files that count as unchanged, as a writer's delivery of them was never confirmed.
-    pub unconfirmed: BTreeSet<SharePath>,
+    /// What writers have delivered, whose scope `only` must be. They state each change, so none is in doubt.
+    pub overlay: Option<Arc<Overlay>>,
 }

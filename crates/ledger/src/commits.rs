@@ -1,0 +1,57 @@
+//! Publishes writers' deliveries, while their capabilities live.
+
+use countdown_catalogue::authors::Authored;
+use countdown_model::command::Done;
+use countdown_model::delivery::require_short_message;
+use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery};
+use countdown_model::{Name, Refusal, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::call::Call;
+use crate::state::Ledger;
+
+impl Ledger {
+    /// A revocation and a commit have their order in the log, so nothing is published after its writer's end.
+    pub(crate) fn commit(&mut self, call: &mut Call, commit: &Commit) -> Result<Done, Refusal> {
+        let Commit { share: name, basis, version, excludes, has_only_part, replaced, deliveries } =
+            commit;
+        if deliveries.len() > DELIVERIES_PER_VERSION {
+            return Err(Refusal::over_limit("deliveries in a version", DELIVERIES_PER_VERSION));
+        }
+        let share = self.owned_share(call.by, name, "publish a version of it")?;
+        if !self.receivers.0.contains_key(&(share, call.by)) {
+            return Err(Refusal::NotHere);
+        }
+        let authors = deliveries.iter().map(|it| self.with_author(share, it));
+        let authors = authors.collect::<Result<_, _>>()?;
+        let done = self.publish_changes(
+            call,
+            name,
+            basis,
+            (*version, *has_only_part),
+            excludes,
+            replaced,
+        )?;
+        if basis.newest != Some(version.root) {
+            self.authors.add(share, self.newest_number(share), authors);
+        }
+        Ok(done)
+    }
+
+    pub(crate) fn authors_of(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        number: u64,
+    ) -> Result<Vec<Authored>, Refusal> {
+        let share = self.owned_share(by, name, "see who delivered its versions")?;
+        Ok(self.authors.of(share, number).into())
+    }
+
+    fn with_author(&self, share: ShareId, delivery: &Delivery) -> Result<Authored, Refusal> {
+        require_short_message(&delivery.message)?;
+        let writes_here = |slot| self.caps[slot].share == share && self.caps[slot].writes();
+        let holder = self.caps[self.live(delivery.cap, writes_here)?].holder;
+        Ok((self.devices[holder].name.clone(), delivery.clone()))
+    }
+}

@@ -1,0 +1,296 @@
+//! One path of a delivery, from its first frame until it is ready for the commit.
+//!
+//! Each effect on the disk takes a [`Permit`] with it, and spends that only when the effect is done. A
+//! change holds one permit at a time, and none while it syncs.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use countdown_model::delivery::{Action, Content, Replace, Spelled};
+use countdown_model::limits::PATH_BYTES;
+use countdown_model::writing::Rights;
+use countdown_model::{Refusal, SharePath};
+use countdown_peer::Permit;
+use rustix::fs::{CWD, OFlags};
+
+use crate::hidden::{Hidden, staged_name};
+use crate::notes::{Entry, Written};
+use crate::owner::require_disks;
+use crate::renames::rename_if_free;
+use crate::rules::{Claim, Found, Verdict};
+use crate::sender::{Sender, Stop};
+use crate::spot::{Hashed, Spot, status_of};
+use crate::staged::Staged;
+use crate::{disk, disowned, old_areas};
+
+#[derive(Clone)]
+pub struct Change {
+    pub sender: Arc<Sender>,
+    pub path: Spelled,
+    pub action: Action,
+    replace: Replace,
+    /// The file, once it is whole and synced. `None` also if the path had it already.
+    pub staged: Option<Hidden>,
+    hashed: Hashed,
+    /// What the author has written at the path through other receivers, once they have been asked.
+    written_elsewhere: Option<Vec<Written>>,
+}
+
+/// One look at a change's path.
+pub struct Judged {
+    pub spot: Spot,
+    pub claim: Claim,
+    pub found: Found,
+    pub verdict: Verdict,
+}
+
+/// What a change's first unit has led to.
+enum Begun {
+    Staged(Box<Staged>),
+    /// It needs no bytes.
+    Ready,
+    /// The name is taken, and the other receivers have yet to say by whom.
+    InDoubt,
+}
+
+impl Change {
+    pub fn new(sender: Arc<Sender>, path: Spelled, action: Action, replace: Replace) -> Self {
+        Self { sender, path, action, replace, staged: None, hashed: None, written_elsewhere: None }
+    }
+
+    /// Spends a unit on the name, and one on the `first` piece. What an earlier try has staged costs none.
+    /// Returns the file, unless no bytes are needed.
+    pub async fn begin(&mut self, first: Bytes) -> Result<Option<Box<Staged>>, Stop> {
+        loop {
+            let permit = self.sender.writer.permit().await;
+            match self.on_disk(move |this| this.take_name(permit)).await? {
+                Begun::InDoubt => self.ask_other_receivers().await,
+                Begun::Ready => return Ok(None),
+                Begun::Staged(staged) if staged.length == 0 && !first.is_empty() => {
+                    return self.append(staged, first).await.map(Some);
+                }
+                Begun::Staged(staged) => return Ok(Some(staged)),
+            }
+        }
+    }
+
+    /// Spends a unit on one more piece.
+    pub async fn append(
+        &mut self,
+        mut staged: Box<Staged>,
+        piece: Bytes,
+    ) -> Result<Box<Staged>, Stop> {
+        let permit = self.sender.writer.permit().await?;
+        self.on_disk(move |this| {
+            staged.append(&piece)?;
+            this.sender.spend(permit);
+            Ok(Ok(staged))
+        })
+        .await
+    }
+
+    /// Verifies and syncs a whole file. Its `turn` among the open files ends when the file is closed.
+    pub async fn seal(
+        mut self,
+        staged: Box<Staged>,
+        turn: impl Send + 'static,
+    ) -> Result<Self, Stop> {
+        let is_resumed = staged.is_resumed();
+        self.staged = disk::wait_for_sync(move || (staged.seal(), turn).0).await?;
+        if self.staged.is_some() {
+            return Ok(self);
+        } else if is_resumed {
+            // A crash may have damaged the earlier pieces, so the writer starts over.
+            return Err(Stop::Busy);
+        }
+        let why =
+            format!("`{}` did not match its hash; put it again once it is finished", self.path);
+        Err(Refusal::BadInput(why).into())
+    }
+
+    pub fn judge(&mut self) -> io::Result<Judged> {
+        self.judge_at(Spot::find(&self.sender.store.layout, &self.path)?)
+    }
+
+    /// Whether the path has a file that is the writer's own by its size and time, or that it may overwrite.
+    pub fn seems_replaceable(&self) -> io::Result<bool> {
+        let spot = Spot::find(&self.sender.store.layout, &self.path)?;
+        let is_own =
+            || self.find_own(&spot).zip(spot.seen()).is_some_and(|(own, it)| own.size == it.size);
+        Ok(matches!(spot.found(|_| false, &mut None)?, Found::File(_))
+            && (self.sender.writer.rights == Rights::Overwrite || is_own()))
+    }
+
+    /// Whether the verdict may change once the other receivers are asked.
+    pub fn is_in_doubt(&self, judged: &Judged) -> bool {
+        judged.verdict == Verdict::Conflict
+            && matches!(judged.found, Found::File(_))
+            && self.written_elsewhere.is_none()
+    }
+
+    pub async fn ask_other_receivers(&mut self) {
+        self.written_elsewhere =
+            Some(self.sender.other_receivers.written_at(self.path.path()).await);
+    }
+
+    /// For a conflict.
+    pub fn refusal(&self, judged: &Judged) -> Refusal {
+        if !self.is_a_path_on_disk(&judged.spot) {
+            return judged.claim.refusal(self.path.path());
+        }
+        Refusal::BadInput(format!(
+            "`{}` is a path on the receiver's disk; grant and put paths from the top of the share",
+            self.path
+        ))
+    }
+
+    /// A repeat and a conflict each cost a unit, so that nobody can probe for nothing.
+    fn take_name(&mut self, permit: Result<Permit, Refusal>) -> io::Result<Result<Begun, Stop>> {
+        let (sender, path) = (self.sender.clone(), self.path.path().clone());
+        let (store, cap) = (&sender.store, sender.writer.cap);
+        require_disks(&*sender.owner, store, [(path.clone(), self.action)])?;
+        let Action::Write(content) = self.action else {
+            let judged = self.judge()?;
+            return Ok(self.without_bytes(&judged, permit));
+        };
+        let name = staged_name(cap, &path, content);
+        let Some(lock) = store.staged.try_lock(&name) else { return Ok(Err(Stop::Busy)) };
+        let (spot, place, is_staged) = self.find_place(name, content)?;
+        if is_staged {
+            return Ok(match Staged::open(store, (place, lock), content, OFlags::empty()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(Stop::Busy),
+                staged => Ok(Begun::Staged(staged?.into())),
+            });
+        }
+        let judged = self.judge_at(spot)?;
+        let permit = match permit {
+            Ok(permit) if matches!(judged.verdict, Verdict::Create | Verdict::Replace) => permit,
+            permit => return Ok(self.without_bytes(&judged, permit)),
+        };
+        store.layout.require_fit(&judged.spot.folder)?;
+        let folder = place.folder.clone();
+        let staged = Staged::open(store, (place, lock), content, OFlags::CREATE | OFlags::EXCL)?;
+        sender.spend(permit);
+        self.note_staging(folder)?;
+        Ok(Ok(Begun::Staged(staged.into())))
+    }
+
+    fn without_bytes(
+        &self,
+        judged: &Judged,
+        permit: Result<Permit, Refusal>,
+    ) -> Result<Begun, Stop> {
+        let permit = permit?;
+        if self.is_in_doubt(judged) {
+            return Ok(Begun::InDoubt);
+        }
+        match judged.verdict {
+            Verdict::Create => {
+                self.sender.spend_on_folder(self.path.path().as_str(), Ok(permit))?
+            }
+            _ => self.sender.spend(permit),
+        }
+        match judged.verdict {
+            Verdict::Conflict => Err(self.refusal(judged).into()),
+            _ => Ok(Begun::Ready),
+        }
+    }
+
+    /// Where the staged file with this `name` is or belongs, and whether it is there. An earlier try may have
+    /// found fewer of the folders.
+    fn find_place(&self, name: String, content: Content) -> io::Result<(Spot, Hidden, bool)> {
+        let (store, mut folder, mut is_staged) = (&self.sender.store, String::new(), false);
+        let spot = Spot::walk(&store.layout, &self.path, |spot| {
+            if !is_staged && spot.way.len() + name.len() + 1 < PATH_BYTES {
+                folder.clone_from(&spot.way);
+                is_staged = status_of(&spot.folder, &name)?.is_some();
+            }
+            Ok(())
+        })?;
+        let file = (self.sender.writer.cap, self.path.path(), content);
+        for old in old_areas::staged_at(&store.old_stagings, file).filter(|_| folder == spot.way) {
+            if !is_staged && rename_if_free((CWD, &old), spot.beside(&name)).is_ok() {
+                is_staged = true;
+                self.note_staging(folder.clone())?;
+            }
+        }
+        Ok((spot, Hidden { folder, name }, is_staged))
+    }
+
+    /// After the file is made, so that no sweep can miss it and forget the folder.
+    fn note_staging(&self, folder: String) -> io::Result<()> {
+        let (log, cap) = (&self.sender.store.log, self.sender.writer.cap);
+        if log.notes().folders_staged_in(cap).is_some_and(|it| it.contains(&folder)) {
+            return Ok(());
+        }
+        log.record_lazily(Entry::Staging { cap, folder })
+    }
+
+    fn judge_at(&mut self, spot: Spot) -> io::Result<Judged> {
+        let Self { action, replace, .. } = *self;
+        let (rights, own) = (self.sender.writer.rights, self.find_own(&spot));
+        let claim = Claim { action, replace, rights, own };
+        let found = match spot.is_ignore_file(&self.sender.store.area.top)
+            || self.is_a_path_on_disk(&spot)
+        {
+            true => Found::Obstacle,
+            false => spot.found(|size| claim.compares(size), &mut self.hashed)?,
+        };
+        Ok(Judged { verdict: claim.verdict(found), spot, claim, found })
+    }
+
+    /// What the author last wrote at the path, unless someone else has written there since.
+    fn find_own(&self, spot: &Spot) -> Option<Content> {
+        let (Sender { store, author, .. }, path) = (&*self.sender, self.path.path());
+        let here = store.log.notes().written_by(*author, path);
+        let here = here.filter(|it| !disowned::has(&store.area, *author, path, it));
+        let mut written = here.iter().chain(self.written_elsewhere.iter().flatten());
+        // With another time, someone else has written the file since, even if with the same bytes.
+        let own = written
+            .find(|it| it.modified.zip(spot.modified()).is_none_or(|(then, now)| then == now));
+        own.map(|it| it.content)
+    }
+
+    /// Whether it would make the folder's own absolute path again inside the folder, as in `/srv/show/srv/show`.
+    fn is_a_path_on_disk(&self, spot: &Spot) -> bool {
+        let Ok(top) = self.sender.store.area.top.strip_prefix("/") else { return false };
+        let path = self.path.path();
+        repeats(top, path) && spot.missing_above(path).next().is_some_and(|it| top.starts_with(it))
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &mut self,
+        effect: impl FnOnce(&mut Self) -> io::Result<Result<T, Stop>> + Send + 'static,
+    ) -> Result<T, Stop> {
+        let mut this = self.clone();
+        let work = move || {
+            let result =
+                effect(&mut this).map_err(|it| this.sender.with_path(this.path.path(), it));
+            Ok((result?, this))
+        };
+        let (result, this) = disk::wait_for(work).await?;
+        *self = this;
+        result
+    }
+}
+
+/// Whether `path` begins with all names of `top`. One name, as in `/media/media`, is too likely to be meant.
+fn repeats(top: &Path, path: &SharePath) -> bool {
+    top.components().count() > 1 && Path::new(path.as_str()).starts_with(top)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_several_names_make_a_path_on_disk() {
+        for (top, path, is_one) in [
+            ("srv/show", "srv/show/f", true),
+            ("srv/show", "srv/f", false),
+            ("media", "media/f", false),
+        ] {
+            assert_eq!(super::repeats(top.as_ref(), &path.parse().unwrap()), is_one, "{path}");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The files that a receiver keeps among the owner's, under names that no share takes.
+//!
+//! Each lies in the folder that it is for, or in the deepest one on the way. So that folder's disk, group
+//! and ACL are its own, and one rename gives it its name.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use countdown_content::RECORD_FOLDER;
+use countdown_model::delivery::{Content, REPLACED_PREFIX, STAGED_PREFIX};
+use countdown_model::{CapId, GroupId, Name, SharePath};
+use serde::{Deserialize, Serialize};
+
+/// So much of a file's name is in its hidden name. A disk that forbids that name then says so before the commit.
+const NAME_BYTES: usize = 150;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hidden {
+    /// From the top, as the disk spells it.
+    pub folder: String,
+    pub name: String,
+}
+
+impl Hidden {
+    pub fn path(&self) -> String {
+        join(&self.folder, &self.name)
+    }
+}
+
+/// `folder` is empty for the top.
+pub fn join(folder: &str, name: &str) -> String {
+    if folder.is_empty() { name.into() } else { format!("{folder}/{name}") }
+}
+
+/// It comes from what the file will be, so a repeat finds the file and goes on.
+pub fn staged_name(cap: CapId, path: &SharePath, content: Content) -> String {
+    format!("{STAGED_PREFIX}{}-{}-{cap}", end_of(path), key_of(path, content))
+}
+
+pub fn key_of(path: &SharePath, content: Content) -> String {
+    let key = serde_json::to_vec(&(path, content)).expect("it is plain data");
+    blake3::hash(&key).to_hex()[..32].into()
+}
+
+pub fn is_staged_by(name: &str, cap: CapId) -> bool {
+    name.starts_with(STAGED_PREFIX) && name.ends_with(&format!("-{cap}"))
+}
+
+/// A new name for the file that a delivery replaces at `path`.
+pub fn replaced_name(path: &SharePath, group: GroupId, share: &Name) -> String {
+    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let random = rand::random::<u64>();
+    format!("{REPLACED_PREFIX}{}-{seconds}-{random:016x}{}", end_of(path), mark_of(group, share))
+}
+
+/// The files in `top` that deliveries to `share` have replaced. A rehearsal's group, and another share, may
+/// have the same folder.
+pub fn all_replaced(top: &Path, group: GroupId, share: &Name) -> Vec<PathBuf> {
+    let mark = mark_of(group, share);
+    search(top, |name| name.starts_with(REPLACED_PREFIX) && name.ends_with(&mark))
+}
+
+/// The files whose names match, wherever the owner has moved their folders. It follows no link.
+pub fn search(top: &Path, matches: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    let (mut found, mut folders) = (Vec::new(), vec![top.to_owned()]);
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            let name = entry.file_name();
+            if entry.file_type().is_ok_and(|it| it.is_dir()) {
+                folders.extend((name != RECORD_FOLDER).then(|| entry.path()));
+            } else if name.to_str().is_some_and(&matches) {
+                found.push(entry.path());
+            }
+        }
+    }
+    found
+}
+
+fn mark_of(group: GroupId, share: &Name) -> String {
+    format!("-{}", &blake3::hash(format!("{group} {share}").as_bytes()).to_hex()[..12])
+}
+
+fn end_of(path: &SharePath) -> &str {
+    let name = path.name();
+    &name[name.ceil_char_boundary(name.len().saturating_sub(NAME_BYTES))..]
+}

@@ -1,0 +1,249 @@
+//! Judges deliveries in the folder's turn, and finds those that can share a version.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io;
+use std::sync::Arc;
+
+use countdown_content::{Overlaid, Overlay};
+use countdown_model::delivery::{Action, CHANGES, Spelled};
+use countdown_model::writing::{self, DELIVERIES_PER_VERSION};
+use countdown_model::{Refusal, SharePath};
+
+use crate::batch::Batch;
+use crate::change::{Change, Judged};
+use crate::delivery::{Delivery, Ready, Tally, new_folders};
+use crate::disk;
+use crate::hidden::replaced_name;
+use crate::locks::Lock;
+use crate::notes::Step;
+use crate::owner::{Hashes, require_disks};
+use crate::rules::{Replaceable, Verdict};
+use crate::sender::Stop;
+use crate::spot::Spot;
+use crate::store::Store;
+
+/// A delivery that the folder can take as it is now.
+pub struct Planned {
+    pub ready: Ready,
+    pub plan: Plan,
+}
+
+#[derive(Default)]
+pub struct Plan {
+    pub tally: Tally,
+    wanted: Vec<Wanted>,
+    /// See [`Batch::steps`].
+    steps: Vec<(Step, bool)>,
+    /// Of its staged files.
+    pub locks: Vec<Lock<String>>,
+}
+
+/// What the version must have at one path.
+struct Wanted {
+    path: Spelled,
+    action: Action,
+    replaceable: Replaceable,
+    source: Overlaid,
+}
+
+/// The paths that a version has so far. Only a file that is there already can be in two of its deliveries.
+#[derive(Default)]
+pub struct Claims {
+    /// Each with whether it is such a file.
+    paths: HashMap<SharePath, bool>,
+    above: HashSet<String>,
+    /// How each name that is not ASCII is spelled, by its path.
+    spellings: HashMap<String, String>,
+}
+
+impl Claims {
+    pub fn of(paths: impl IntoIterator<Item = SharePath>) -> Self {
+        let mut claims = Self::default();
+        paths.into_iter().for_each(|path| claims.add(&path, false));
+        claims
+    }
+
+    /// Whether `path` is one of them, or lies above or below one.
+    pub fn meet(&self, path: &SharePath) -> bool {
+        self.above.contains(path.as_str()) || path.lineage().any(|it| self.paths.contains_key(it))
+    }
+
+    fn add(&mut self, path: &SharePath, is_there: bool) {
+        self.paths.insert(path.clone(), is_there);
+        let above = path.as_str().rmatch_indices('/').map(|(end, _)| &path.as_str()[..end]);
+        for folder in above {
+            if !self.above.insert(folder.into()) {
+                break;
+            }
+        }
+    }
+
+    /// Two writers may spell one new folder in two ways.
+    fn respell(&mut self, path: Spelled) -> Spelled {
+        if path.text().is_ascii() {
+            return path;
+        }
+        let names = path.path().lineage().skip(1).zip(path.text().split('/'));
+        let names =
+            names.map(|(at, name)| self.spellings.entry(at.into()).or_insert(name.into()).clone());
+        Vec::from_iter(names).join("/").parse().expect("it is the same path")
+    }
+}
+
+/// Plans as many as can share a version, and answers those that are refused. Returns the rest too, in their
+/// order. `shared` has the empty folders that they deliver, if the share does. It waits for the disk.
+pub fn plan(all: Vec<Ready>, shared: &Hashes) -> (Vec<Planned>, Vec<Ready>) {
+    let (mut planned, mut rest, mut claims) =
+        (Vec::<Planned>::new(), Vec::new(), Claims::default());
+    for mut ready in all {
+        // A message has a version to itself, so that it is known which changes it is about.
+        let has_message = |it: &Ready| !it.delivery.message.is_empty();
+        let is_full = planned.len() == DELIVERIES_PER_VERSION
+            || claims.paths.len() + ready.delivery.changes.len() > CHANGES
+            || has_message(&ready)
+            || planned.first().is_some_and(|it| has_message(&it.ready));
+        if is_full && !planned.is_empty() {
+            rest.push(ready);
+            continue;
+        }
+        match plan_one(&mut ready.delivery, shared, &mut claims) {
+            Ok(Some(plan)) => planned.push(Planned { ready, plan }),
+            Ok(None) => rest.push(ready),
+            Err(stop) => ready.answer(Err(stop)),
+        }
+    }
+    (planned, rest)
+}
+
+/// `None` if it must wait for a later version.
+fn plan_one(
+    delivery: &mut Delivery,
+    shared: &Hashes,
+    claims: &mut Claims,
+) -> Result<Option<Plan>, Stop> {
+    let (sender, mut plan) = (delivery.sender.clone(), Plan::default());
+    let paths = delivery.changes.iter().map(|it| (it.path.path().clone(), it.action));
+    require_disks(&*sender.owner, &sender.store, paths).map_err(disk::refusal)?;
+    for change in &mut delivery.changes {
+        let path = change.path.path().clone();
+        let failed = |error| disk::refusal(sender.with_path(&path, error));
+        let judged = change.judge().map_err(failed)?;
+        let is_there = judged.verdict == Verdict::Repeat;
+        if is_there && change.action == Action::MakeFolder && shared.get(&path) == Some(&None) {
+            continue;
+        }
+        if claims.meet(&path) && !(is_there && claims.paths.get(&path) == Some(&true)) {
+            return Ok(None);
+        }
+        let spelled = claims.respell(judged.spot.spelling_of(&change.path));
+        plan.add(change, &judged, spelled).map_err(failed)??;
+    }
+    for Wanted { path, source, .. } in &plan.wanted {
+        claims.add(path.path(), *source == Overlaid::AsItIs);
+    }
+    Ok(Some(plan))
+}
+
+impl Plan {
+    fn add(
+        &mut self,
+        change: &Change,
+        judged: &Judged,
+        path: Spelled,
+    ) -> io::Result<Result<(), Stop>> {
+        let (Change { sender, action, .. }, Judged { spot, claim, verdict, .. }) = (change, judged);
+        let (store, cap, action) = (&sender.store, sender.writer.cap, *action);
+        if *verdict == Verdict::Conflict {
+            return Ok(Err(change.refusal(judged).into()));
+        } else if *verdict == Verdict::Repeat
+            && action == Action::MakeFolder
+            && !spot.is_an_empty_folder()?
+        {
+            let why = format!(
+                "`{path}` is taken by a folder that is not shared; use another name, or ask its owner to share it"
+            );
+            return Ok(Err(Refusal::BadInput(why).into()));
+        } else if (*verdict == Verdict::Replace && sender.arrival.is_overtaken_at(path.path()))
+            || new_folders(change, judged).any(|it| !store.has_paid_for(cap, it))
+        {
+            return Ok(Err(Stop::Busy));
+        }
+        let mut staged = None;
+        if let Some(hidden) = &change.staged {
+            let Some(lock) = store.staged.try_lock(&hidden.name) else {
+                return Ok(Err(Stop::Busy));
+            };
+            staged =
+                Spot::of_hidden(&store.layout, hidden).ok().and_then(|it| Some((it.seen()?, it)));
+            self.locks.push(lock);
+        }
+        let source = match (action, verdict, change.staged.as_ref().zip(staged)) {
+            (Action::Write(_), Verdict::Repeat, staged) => {
+                staged.iter().try_for_each(|(_, (_, spare))| spare.remove_file())?;
+                self.tally.unchanged += 1;
+                Overlaid::AsItIs
+            }
+            (Action::Write(it), _, Some((hidden, (seen, _)))) if seen.size == it.size => {
+                self.tally.replaced += u64::from(*verdict == Verdict::Replace);
+                Overlaid::File { staged: hidden.path() }
+            }
+            // The folder has changed since the writer was told that no more bytes were needed.
+            (Action::Write(_), ..) => return Ok(Err(Stop::Busy)),
+            (Action::MakeFolder, ..) => Overlaid::Folder,
+            (Action::Delete, ..) => {
+                self.tally.deleted += u64::from(*verdict == Verdict::Replace);
+                Overlaid::Deleted
+            }
+        };
+        if *verdict != Verdict::Repeat {
+            spot.require_leave_to_rename()?;
+            let kept = || replaced_name(path.path(), store.group, &store.area.share);
+            let step = Step {
+                cap,
+                author: Some(sender.author),
+                path: path.clone(),
+                action,
+                staged: change.staged.clone(),
+                replaces: spot.seen().map(|seen| (seen, kept())),
+                is_news: false,
+            };
+            let was_own =
+                claim.own.zip(action.content()).is_some_and(|(own, it)| own.hash == it.hash);
+            self.steps.push((step, was_own));
+        }
+        self.wanted.push(Wanted {
+            path,
+            action,
+            replaceable: claim.replaceable(judged.found),
+            source,
+        });
+        Ok(Ok(()))
+    }
+}
+
+/// `None` if they need nothing of the share.
+pub fn batch_of(store: &Arc<Store>, group: &[Planned]) -> Option<Batch> {
+    let wanted = group.iter().flat_map(|it| &it.plan.wanted);
+    let for_the_group =
+        |Planned { ready: Ready { delivery, .. }, .. }: &Planned| writing::Delivery {
+            cap: delivery.sender.writer.cap,
+            within: delivery.within(),
+            message: delivery.message.clone(),
+        };
+    Some(Batch {
+        overlay: Overlay::new(wanted.clone().map(|it| (it.path.clone(), it.source.clone())))?
+            .into(),
+        deliveries: group.iter().map(for_the_group).collect(),
+        wanted: wanted.map(|it| (it.path.path().clone(), (it.action, it.replaceable))).collect(),
+        store: store.clone(),
+        id: rand::random(),
+        steps: group.iter().flat_map(|it| it.plan.steps.clone()).collect(),
+    })
+}
+
+/// The empty folders that the deliveries make.
+pub fn empty_folders(all: &[Ready]) -> Vec<SharePath> {
+    let folders =
+        all.iter().flat_map(|it| &it.delivery.changes).filter(|it| it.action == Action::MakeFolder);
+    BTreeSet::from_iter(folders.map(|it| it.path.path().clone())).into_iter().collect()
+}
