@@ -84,7 +84,8 @@ impl Serve {
         let cache = PieceCache::open(context.home.path().join("fetched"), self.cache_size)?;
         let on_demand = OnDemand::new(library.clone(), cache, client.clone());
         let source: Arc<dyn countdown_content::Source> = Arc::new(on_demand.clone());
-        let read_log = self.read_log.map(|path| ReadLog::open(path, source.clone()));
+        let (home, device) = (&context.home, group.network().device());
+        let read_log = self.read_log.map(|path| ReadLog::open(path, source.clone(), home, device));
         let read_log = tokio::select! {
             ended = lifetime.ended() => return ended,
             opened = OptionFuture::from(read_log) => opened.transpose()?,

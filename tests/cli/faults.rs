@@ -56,6 +56,46 @@ fn a_peer_that_stops_cleanly_after_its_grantors_forfeits_nothing() {
 }
 
 #[test]
+fn a_killed_peers_read_log_gets_each_count_or_says_that_it_has_a_gap() {
+    let cluster = Cluster::with(1, 1);
+    let (peer, agent) = (cluster.device("peer-1"), cluster.agent(1));
+    write(cluster.path("reel/f"), "frame");
+    peer.ok("share reel --name reel");
+    let cap = peer.ok("grant reel --to agent-1 --reads 999");
+    cluster.stop("peer-1");
+    let copy = format!("reads-{}", peer.ok("id").split_whitespace().next().unwrap());
+    let copy = cluster.path("runtime").join(copy);
+    let logged = || {
+        let log = fs::read_to_string(cluster.path("reads")).unwrap();
+        let lines = Vec::from_iter(log.lines().map(|it| it.parse::<serde_json::Value>().unwrap()));
+        let reads = lines.iter().filter(|it| it["action"] == "read").map(|it| &it["reads"]);
+        let gaps = lines.iter().filter(|it| it["gap"] == true).count();
+        (reads.map(|it| it.as_u64().unwrap()).sum::<u64>(), gaps)
+    };
+    let mut exact = 0;
+    for _ in 0..6 {
+        let mut serving = peer.start("serve --read-log reads");
+        let (reads, gaps) = logged();
+        (0..3).for_each(|_| drop(agent.bytes(&format!("cat {cap} f"))));
+        // The peer counts a reply just after it has sent it.
+        agent.settled(&cap);
+        serving.kill();
+        assert!(peer.start("serve --read-log reads").stop());
+        // The kill may have come in the middle of a write.
+        exact += usize::from(logged().1 == gaps);
+        assert!(logged() == (reads + 3, gaps) || logged().1 == gaps + 1);
+    }
+    assert!(exact > 0);
+
+    let gaps = logged().1;
+    peer.start("serve --read-log reads").kill();
+    // As a power cut would.
+    fs::remove_file(copy).unwrap();
+    assert!(peer.start("serve --read-log reads").stop());
+    assert_eq!(logged().1, gaps + 1);
+}
+
+#[test]
 fn up_reopens_a_folder_without_the_devices_that_were_removed() {
     let cluster = Cluster::with(2, 2);
     cluster.share(&[("f", 100)]);

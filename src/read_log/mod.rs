@@ -1,9 +1,11 @@
 //! `serve --read-log`: who read which file from this peer.
 //!
 //! A path is on the disk before its first reply leaves, so no crash hides who got it. Reads are then
-//! added up in memory, and written once a second.
+//! added up where a killed process leaves them for the next, and written once a second.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod counts;
+
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::ErrorKind::BrokenPipe;
 use std::io::{self, Write};
@@ -15,11 +17,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use countdown_content::{Fetching, Need, Source, Unserved, Wait};
+use countdown_host::machine::runtime_folder;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Hash, Refusal, SharePath};
+use countdown_wire::Home;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -27,12 +32,13 @@ use tokio::time::{sleep, timeout};
 use crate::input::shown;
 use crate::outlet::{PATIENCE, PIECE_BYTES};
 use crate::output::time;
+use counts::{Counts, Left, Places};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Disk that is kept for the next lines, so that a peer stops before a full disk loses any.
 const RESERVED_BYTES: u64 = 256 << 10;
-/// Most lines that wait to be written. Reads that would need another are only counted.
-const MAX_UNWRITTEN: usize = 100_000;
+/// The file in a home that says that its peer's log may lack counts.
+const NOTE_FILE: &str = "read-log-is-open";
 /// Most paths that it remembers having named. Past that, each is named again.
 const MAX_NAMED: usize = 100_000;
 
@@ -40,7 +46,8 @@ const MAX_NAMED: usize = 100_000;
 pub struct ReadLog {
     source: Arc<dyn Source>,
     path: PathBuf,
-    unwritten: Mutex<Unwritten>,
+    unwritten: Mutex<Counts<Line>>,
+    places: Places,
     named: Mutex<BTreeSet<Line>>,
     /// Keeps the lines of two threads apart, and a pipe open. One that is closed would end its
     /// reader's input, and lose the lines that it holds.
@@ -75,27 +82,29 @@ impl Write for Pipe<'_> {
     }
 }
 
-#[derive(Default)]
-struct Unwritten {
-    reads: BTreeMap<Line, u64>,
-    left_out: u64,
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Action {
+    List,
+    Manifest,
+    Read,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Line {
     cap: CapId,
     device: DeviceId,
     version: Hash,
-    action: &'static str,
+    action: Action,
     path: Option<SharePath>,
 }
 
 impl Line {
     fn of(cap: CapId, terms: &Terms, operation: &Operation) -> Self {
         let action = match operation {
-            Operation::Read { .. } => "read",
-            Operation::List { .. } => "list",
-            Operation::Manifest { .. } => "manifest",
+            Operation::Read { .. } => Action::Read,
+            Operation::List { .. } => Action::List,
+            Operation::Manifest { .. } => Action::Manifest,
         };
         let path = operation.path().cloned();
         Self { cap, device: terms.holder, version: terms.root, action, path }
@@ -110,15 +119,37 @@ impl Line {
 
 impl ReadLog {
     /// Fails if the file cannot take a line. A named pipe is waited for until it has a reader.
-    pub async fn open(path: PathBuf, source: Arc<dyn Source>) -> Result<Arc<Self>> {
+    /// The caller must have the `device`'s right to serve.
+    pub async fn open(
+        path: PathBuf,
+        source: Arc<dyn Source>,
+        home: &Home,
+        device: DeviceId,
+    ) -> Result<Arc<Self>> {
+        let copy = runtime_folder()?.join(format!("reads-{device}"));
+        let places = Places::new(&copy, home.path().join(NOTE_FILE));
         let open = move || {
-            let (unwritten, named, writing, flushing, has_moved) = Default::default();
-            let is_pipe = path.metadata().is_ok_and(|it| !it.is_file());
-            let log =
-                Self { source, path, unwritten, named, writing, flushing, is_pipe, has_moved };
+            let log = Self {
+                source,
+                is_pipe: path.metadata().is_ok_and(|it| !it.is_file()),
+                path,
+                unwritten: Mutex::new(Counts::new(places.clone())),
+                places,
+                named: Mutex::default(),
+                writing: Mutex::default(),
+                flushing: Mutex::default(),
+                has_moved: AtomicBool::default(),
+            };
             if !log.append("")? {
                 log.append(&format!("{}\n", json!({"time": now()?, "left_out": 0})))?;
             }
+            let Left { rows, has_gap, unix_ms } = log.places.take_over();
+            let mut text = lines(rows.into_iter(), &time(unix_ms));
+            if has_gap {
+                text += &format!("{}\n", json!({"time": now()?, "left_out": 0, "gap": true}));
+            }
+            log.append(&text)?;
+            locked(&log.unwritten).begin();
             Ok(Arc::new(log))
         };
         spawn_blocking(open).await?
@@ -127,7 +158,7 @@ impl ReadLog {
     /// Writes the last counts. Like stdout, a pipe is waited for only while its reader takes something.
     pub async fn close(self: Arc<Self>) -> Result<()> {
         let log = self.clone();
-        let mut writing = spawn_blocking(move || log.write());
+        let mut writing = spawn_blocking(move || log.write().inspect(|()| log.places.close()));
         loop {
             self.has_moved.store(false, Relaxed);
             if let Ok(written) = timeout(PATIENCE, &mut writing).await {
@@ -153,18 +184,19 @@ impl ReadLog {
     /// Appends what was served since the last call.
     fn write(&self) -> Result<()> {
         let _alone = locked(&self.flushing);
-        let Unwritten { reads, left_out } = std::mem::take(&mut *locked(&self.unwritten));
-        let time = now()?;
-        let lines = reads.into_iter().map(|(line, reads)| line.json(&time, reads));
-        let left_out = (left_out > 0).then(|| json!({"time": time, "left_out": left_out}));
-        let text: String = lines.chain(left_out).map(|line| format!("{line}\n")).collect();
-        if text.is_empty() { Ok(()) } else { self.append(&text).map(drop) }
+        let rows = locked(&self.unwritten).take();
+        let text = lines(rows, &now()?);
+        if text.is_empty() {
+            Ok(())
+        } else {
+            self.places.hand_over(|| self.append(&text).map(drop))
+        }
     }
 
     /// Writes `line` with no reads. If that fails, the next [`Self::write`] tries it, and stops the peer.
     fn name(&self, line: Line) -> Result<(), Refusal> {
         if now().and_then(|time| self.append(&format!("{}\n", line.json(&time, 0)))).is_err() {
-            self.count(line, 0);
+            locked(&self.unwritten).add(line, 0);
             return Err(Refusal::Unavailable("a peer cannot write its read log".into()));
         }
         let mut named = locked(&self.named);
@@ -173,15 +205,6 @@ impl ReadLog {
         }
         named.insert(line);
         Ok(())
-    }
-
-    fn count(&self, line: Line, more: u64) {
-        let Unwritten { reads, left_out } = &mut *locked(&self.unwritten);
-        if reads.len() < MAX_UNWRITTEN || reads.contains_key(&line) {
-            *reads.entry(line).or_default() += more;
-        } else {
-            *left_out += more;
-        }
     }
 
     /// The file is opened anew each time, so that it can be rotated by renaming it. Says whether
@@ -209,6 +232,14 @@ impl ReadLog {
         };
         write().with_context(|| format!("cannot write the read log `{}`", shown(path)))
     }
+}
+
+fn lines(rows: impl Iterator<Item = (Option<Line>, u64)>, time: &str) -> String {
+    let json = |(line, reads): (Option<Line>, u64)| match line {
+        Some(line) => line.json(time, reads),
+        None => json!({"time": time, "left_out": reads}),
+    };
+    rows.map(|row| format!("{}\n", json(row))).collect()
 }
 
 fn open(path: &Path) -> io::Result<File> {
@@ -259,6 +290,7 @@ impl Source for ReadLog {
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.source.on_served(cap, terms, operation);
-        self.count(Line::of(cap, terms, operation), 1);
+        let line = Line::of(cap, terms, operation);
+        locked(&self.unwritten).add(line, 1);
     }
 }
