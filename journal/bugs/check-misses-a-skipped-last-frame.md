@@ -1,6 +1,6 @@
 # `unmount --check` passes a job that went by an old listing and skipped its last frame
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,16 @@ Of several listings, the opened frames decide which one the job went by. These f
 
 ## Fix
 
-None. A sound job that lists again and reads a part makes the same calls. Going by the process fails for `for f in $(ls)`. `mount --pin` and `run` prevent it.
+If the frames fit no listing, the job may have gone by any. So the check must pass for each.
 
-Taking the oldest listing where none fits was built, and the script passed. But the sound job `ls; cat f.1` after a retake then failed its check, in `unmount_fails_a_job_that_took_a_sequences_length_from_another_version`. So it was taken back.
+A sound job that lists again and reads a part makes the same calls, and going by the process fails for `for f in $(ls)`. So `ls; cat f.1` now fails its check if the sequence was listed before a retake of another length. An earlier fix was taken back for that. But a check must not pass what it cannot confirm, and that job has `--pin`.
+
+A first try asked for one version that agrees with all the listings. It failed a job that lists a growing shot twice and reads an unchanged frame, which is sound whichever listing it went by.
 
 ## Test
 
-`scripts/known-bugs/assorted/check-misses-a-skipped-last-frame.py` is expected to fail.
+`unmount_fails_a_job_that_took_a_sequences_length_from_another_version` in `tests/cli/one_version.rs`. Its case `ls; cat f.1` expected 0, and now expects 7.
+
+## Cost
+
+The check may list the folder in each version in which the sequence had another length.

@@ -129,10 +129,13 @@ fn unmount_fails_a_job_that_took_a_sequences_length_from_another_version() {
         ("ls", retake, "ls; cat f.1 f.2", 7),
         ("ls", "echo new | tee f.0 f.1 f.2", "ls; cat f.1 f.2", 7),
         ("test ! -e f.3", retake, "test -e f.3; cat f.1 f.2", 7),
-        ("ls", retake, "ls; cat f.1", 0),
         ("ls", retake, "ls; cat f.2 f.3", 0),
         ("ls", "echo new > f.1; rm f.2", "cat *", 0),
         ("ls; test ! -e f.3", "echo new > f.3", "ls; test -e f.3; cat f.1 f.2", 0),
+        // The frames fit neither listing, so the job may have gone by the first.
+        ("ls", retake, "ls; cat f.1", 7),
+        ("ls", "echo new | tee f.1 f.2", "ls; cat f.1", 0),
+        ("ls", "echo new > f.3", "ls; cat f.1", 0),
     ];
     for (shot, (before, change, after, code)) in ('a'..).zip(jobs) {
         publish(&cluster, &format!("mkdir {shot}; cd {shot}; echo old | tee f.1 f.2"));

@@ -1,6 +1,6 @@
 //! Tells whether all that a mount has delivered belongs to one version of its share.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use countdown_client::{Capability, Entry, Kind, Listed};
 use countdown_model::{Refusal, SharePath};
@@ -90,7 +90,14 @@ impl Delivered {
     /// Succeeds if one of those versions has it all. This lists the folders that were read in
     /// another, so a change to a file that nobody read does no harm.
     pub async fn check(&self) -> Result<(), Refusal> {
-        let record = self.0.lock().clone().used();
+        let record = self.0.lock().clone();
+        for listed_in in record.versions_of_listing() {
+            Self::check_one(record.clone().used(listed_in)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_one(record: Used) -> Result<(), Refusal> {
         let mut changed = record.0.mixed.clone();
         let mut versions = record.0.versions.values();
         if let Some(last) = versions.next_back() {
@@ -132,10 +139,23 @@ impl Record {
         self.versions.insert(version.version(), version.clone());
     }
 
-    fn used(mut self) -> Used {
+    /// The versions in which the job may have listed. Any one will do if that is not in doubt.
+    fn versions_of_listing(&self) -> BTreeSet<Option<u64>> {
         let opened = sequences::among(self.names.keys());
-        let used =
-            |(sequence, all): (_, Listings)| Some((sequence, all.used(*opened.get(&sequence)?)?));
+        let in_doubt = self
+            .listed
+            .values()
+            .flatten()
+            .filter_map(|(sequence, all)| Some(all.in_doubt(*opened.get(sequence)?)));
+        let versions = BTreeSet::from_iter(in_doubt.flatten());
+        if versions.is_empty() { [None].into() } else { versions }
+    }
+
+    fn used(mut self, listed_in: Option<u64>) -> Used {
+        let opened = sequences::among(self.names.keys());
+        let used = |(sequence, all): (_, Listings)| {
+            Some((sequence, all.used(*opened.get(&sequence)?, listed_in)?))
+        };
         let in_folder = |(folder, all): (_, HashMap<_, _>)| {
             (folder, Vec::from_iter(all.into_iter().filter_map(used)))
         };

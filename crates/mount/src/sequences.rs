@@ -1,7 +1,7 @@
 //! What a mount has said of the lengths of sequences, and which of that a job went by. Pure.
 //!
 //! The mount cannot tell a job's processes from other programs, which list and seek too. So it keeps
-//! the earlier answers, and the frames that were opened show which one counts.
+//! the earlier answers, and the frames that were opened show which one counts. If they do not, each does.
 
 use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -44,14 +44,24 @@ impl Listings {
         self.0.push(shown);
     }
 
-    /// The one that has just the `opened` frames, or the latest that ends where they do, or else the
-    /// latest of all.
-    pub fn used(&self, Shown { names: read, ends: opened, .. }: Shown) -> Option<Shown> {
-        let fit = |Shown { ends, names, .. }: &Shown| {
-            let is_read_to_its_end = ends.first <= opened.first && ends.last == opened.last;
-            is_read_to_its_end.then_some((ends.first == opened.first, *names == read))
-        };
-        self.0.iter().copied().max_by_key(fit)
+    /// The one that has just the `opened` frames, or the latest that ends where they do. If none
+    /// does, the one that a job got which listed in `version`.
+    pub fn used(&self, opened: Shown, version: Option<u64>) -> Option<Shown> {
+        let then = || self.0.iter().find(|it| it.version >= version).or(self.0.last()).copied();
+        self.fitting(opened).or_else(then)
+    }
+
+    /// The versions of those that the job may have gone by, if the `opened` frames do not show which.
+    pub fn in_doubt(&self, opened: Shown) -> impl Iterator<Item = Option<u64>> {
+        let is_in_doubt = self.0.len() > 1 && self.fitting(opened).is_none();
+        self.0.iter().filter(move |_| is_in_doubt).map(|it| it.version)
+    }
+
+    fn fitting(&self, Shown { names: read, ends: opened, .. }: Shown) -> Option<Shown> {
+        let is_read_to_its_end =
+            |it: &&Shown| it.ends.first <= opened.first && it.ends.last == opened.last;
+        let fit = |it: &&Shown| (it.ends.first == opened.first, it.names == read);
+        self.0.iter().filter(is_read_to_its_end).max_by_key(fit).copied()
     }
 }
 
