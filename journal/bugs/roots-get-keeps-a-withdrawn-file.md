@@ -20,8 +20,8 @@ In release 0.6 too: no. It came with e0af0895.
 
 ## Fix
 
-The exception for `--replace` is deleted. Root gives a file away only if it can see that file's writers. Otherwise [the file becomes root's](roots-get-takes-a-users-file.md), as in release 0.6.
+The exception for `--replace` is deleted. Root gives a file away only if it can see that file's writers. Otherwise the file became root's, until [a later fix](roots-get-takes-a-users-file.md).
 
 ## Test
 
-`roots_update_keeps_a_files_owner_unless_it_could_then_not_see_its_writers` in `tests/cli/copies/readers.rs`.
+`roots_update_keeps_a_files_owner_and_the_old_file_only_if_it_cannot_see_its_writers` in `tests/cli/copies/readers.rs`.

@@ -32,7 +32,7 @@ fn with_anothers_cut() -> Option<Cluster> {
 /// Gets no lease on the files of `nobody`. Its notes go to `told`.
 fn without_leases(cluster: &Cluster, line: &str) -> Command {
     let mut command = cluster.command("setpriv");
-    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/admin"]);
+    command.args(["--bounding-set", "-lease,-setuid", BINARY, "--home", "homes/admin"]);
     command.args(line.split(' ')).stderr(File::create(cluster.path("told")).unwrap());
     command
 }

@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use libc::c_int;
 use rustix::io::Errno;
+use rustix::process;
 
 /// From `asm-generic/fcntl.h`. The `libc` crate lacks it for some targets.
 const F_SETSIG: c_int = 10;
@@ -172,21 +173,47 @@ fn writable_mappings() -> Vec<Mapping> {
 
 /// Whether any process has `file` open or mapped for writing. `file` must be open only for reading.
 ///
-/// `None` if the kernel will not say: the file is another user's and this process lacks
-/// `CAP_LEASE`, or its file system has no leases.
+/// `None` if the kernel will not say: the file is another user's and this process has neither
+/// `CAP_LEASE` nor root's `CAP_SETUID`, or its file system has no leases.
 pub fn is_open_for_writing(file: &File) -> Option<bool> {
     // A writer that meets the lease signals its holder. SIGIO would end this process. SIGCONT does
     // nothing to one that runs, and wakes one that was stopped here, which would hold the writer 45 s.
     fcntl(file, F_SETSIG, libc::SIGCONT).ok()?;
-    match fcntl(file, libc::F_SETLEASE, libc::F_RDLCK) {
-        Ok(()) => {
-            // This fails only if the kernel has taken the lease back already.
-            fcntl(file, libc::F_SETLEASE, libc::F_UNLCK).ok();
-            Some(false)
+    let leased = match try_lease(file) {
+        Err(Errno::ACCESS) if process::geteuid().is_root() => {
+            as_user(file.metadata().ok()?.uid(), || try_lease(file))
         }
+        leased => leased,
+    };
+    match leased {
+        Ok(()) => Some(false),
         Err(Errno::AGAIN) => (!REMOTE_FILE_SYSTEMS.contains(&file_system(file)?)).then_some(true),
         Err(_) => None,
     }
+}
+
+fn try_lease(file: &File) -> Result<(), Errno> {
+    fcntl(file, libc::F_SETLEASE, libc::F_RDLCK)?;
+    // This fails only if the kernel has taken the lease back already.
+    fcntl(file, libc::F_SETLEASE, libc::F_UNLCK).ok();
+    Ok(())
+}
+
+/// Runs `work` while this thread is `user` to the file systems, if root may be so.
+#[expect(unsafe_code, reason = "rustix does not wrap setfsuid")]
+fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> T {
+    // A change of user clears this signal, and stops core dumps.
+    static ALONE: Mutex<()> = Mutex::new(());
+    let _alone = ALONE.lock();
+    let (signal, dumps) = (process::parent_process_death_signal(), process::dumpable_behavior());
+    // SAFETY: it takes an integer, touches no memory, and concerns only the calling thread.
+    let become_user = |user| unsafe { libc::setfsuid(user) } as u32;
+    let before = become_user(user);
+    let result = work();
+    become_user(before);
+    signal.and_then(process::set_parent_process_death_signal).ok();
+    dumps.and_then(process::set_dumpable_behavior).ok();
+    result
 }
 
 #[expect(unsafe_code, reason = "neither rustix nor nix wraps leases")]

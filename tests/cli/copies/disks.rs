@@ -146,9 +146,9 @@ fn what_another_user_saves_in_a_file_that_they_had_open_is_kept() {
     cluster.agent(1).ok(&get);
     publish(&cluster, "echo 2 > shot; chown nobody ../out/shot");
     let mut open = File::options().write(true).open(cluster.path("out/shot")).unwrap();
-    // Without this capability, the kernel says nothing of another user's writers.
+    // Without these capabilities, the kernel says nothing of another user's writers.
     let mut command = cluster.command("setpriv");
-    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/agent-1"]);
+    command.args(["--bounding-set", "-lease,-setuid", BINARY, "--home", "homes/agent-1"]);
     assert_eq!(Ran::of(command.args(get.split(' ')).arg("--delete"), "").code, 0);
     open.write_all(b"my work\n").unwrap();
     assert_eq!(shell(&cluster, "cat out/shot out/shot.kept-1"), "2\nmy work\n");

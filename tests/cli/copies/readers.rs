@@ -54,7 +54,20 @@ fn a_chmod_between_a_failed_get_and_its_repeat_stays() {
 }
 
 #[test]
-fn roots_update_keeps_a_files_owner_unless_it_could_then_not_see_its_writers() {
+fn root_without_the_right_to_leases_sees_a_users_writer() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("root");
+    }
+    let (cluster, get) = shared("echo 1 | tee open closed");
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "rm open closed; chown 61002 ../out/open ../out/closed");
+    let get = format!("setpriv --bounding-set -lease {BINARY} --home homes/agent-1 {get} --delete");
+    let said = shell(&cluster, &format!("exec 9>> out/open; {get} >&2 || echo $?; ls out"));
+    assert_eq!(said, "2\nkeep\nopen\n");
+}
+
+#[test]
+fn roots_update_keeps_a_files_owner_and_the_old_file_only_if_it_cannot_see_its_writers() {
     if !rustix::process::geteuid().is_root() {
         return skip("root");
     }
@@ -66,13 +79,15 @@ fn roots_update_keeps_a_files_owner_unless_it_could_then_not_see_its_writers() {
         let get = format!("{limit} {BINARY} --home homes/agent-1 {get} {option} >&2");
         shell(&cluster, &format!("{get}; cmp out/cut reel/cut; stat -c %u:%g:%a out/cut; ls out"))
     };
-    let (theirs, roots) = ("61002:61003:640\ncut\nkeep\n", "0:61003:640\ncut\ncut.kept-1\nkeep\n");
-    let blind = "setpriv --bounding-set -lease";
-    let steps = [("", "--delete"), ("", "--delete"), (blind, "--delete"), (blind, "--delete")];
-    assert_eq!(steps.map(update), [theirs, theirs, roots, roots]);
+    let (alone, both) =
+        ("61002:61003:640\ncut\nkeep\n", "61002:61003:640\ncut\ncut.kept-1\nkeep\n");
+    let (docker, blind) =
+        ("setpriv --bounding-set -lease", "setpriv --bounding-set -lease,-setuid");
+    let steps = ["", "", docker, docker, blind].map(|limit| (limit, "--delete"));
+    assert_eq!(steps.map(update), [alone, alone, alone, alone, both]);
 
-    shell(&cluster, "chown 61002 out/cut; rm out/cut.kept-1");
-    update((blind, "--delete --replace"));
+    shell(&cluster, "rm out/cut.kept-1");
+    assert_eq!(update((blind, "--delete --replace")), alone);
     publish(&cluster, "rm cut");
     let get = format!("{blind} {BINARY} --home homes/agent-1 {get} --delete --replace >&2");
     assert_eq!(shell(&cluster, &format!("{get}; ls out")), "keep\n");

@@ -94,7 +94,7 @@ fn adopting_names_what_it_cannot_change_in_another_users_files() {
     cluster.agent(1).ok(&get);
     publish(&cluster, "rm cut; chmod +x tool; chown nobody ../out/cut ../out/tool");
     let mut command = cluster.command("setpriv");
-    command.args(["--bounding-set", "-lease,-fowner", BINARY, "--home", "homes/agent-1"]);
+    command.args(["--bounding-set", "-lease,-setuid,-fowner", BINARY, "--home", "homes/agent-1"]);
     let said = Ran::of(command.args(get.split(' ')).args(["--delete", "--adopt"]), "").stderr;
     for name in ["`cut`", "`tool`"] {
         assert!(

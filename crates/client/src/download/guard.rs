@@ -316,7 +316,7 @@ impl Guard {
         let content = known.or_else(hash)?;
         let at_most = match is_open() {
             is_open if was_open || is_open == Some(true) => return Some((content, Claim::None)),
-            None if is_another_users(&file).ok()? => Claim::Found,
+            None if !self.rules.overwrites && is_another_users(&file).ok()? => Claim::Found,
             _ => Claim::Written,
         };
         is_unchanged(&file, found).then(|| {

@@ -6,7 +6,6 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
-use countdown_host::writers::is_open_for_writing;
 use rustix::fs::{FileType, OFlags, Stat, XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 
@@ -37,15 +36,9 @@ pub(super) fn inherit_readers(new: &File, folder: &OwnedFd, name: &str) -> io::R
 }
 
 /// Gives the finished file `new` to the owner of `name`, as only root can.
-///
-/// Root without `CAP_LEASE` keeps the file. It cannot see another user's writers, so no later update
-/// could replace or delete it.
 pub(super) fn inherit_owner(new: &File, folder: &OwnedFd, name: &str) -> io::Result<()> {
     let made_by = new.metadata()?.uid();
-    let Some(old) = old_file(folder, name)?.filter(|it| it.st_uid != made_by) else {
-        return Ok(());
-    };
-    if open_in(folder, name, OFlags::RDONLY).is_ok_and(|it| is_open_for_writing(&it).is_some()) {
+    if let Some(old) = old_file(folder, name)?.filter(|it| it.st_uid != made_by) {
         fchown(new, Some(old.st_uid), None).ok();
     }
     Ok(())
