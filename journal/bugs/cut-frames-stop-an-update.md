@@ -1,6 +1,6 @@
 # Cut frames in `--path` stop the update of the rest
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: yes.
 
 ## Fix
 
-None has been tried.
+A sequence is passed over like a path, if the copy has one of its frames and the version has none. The copy is searched in either Unicode form. The update names what it passed over, and exits with 3, once the rest is done.
 
 ## Test
 
-`scripts/known-bugs/assorted/cut-frames-stop-an-update.py` is expected to fail.
+`nor_do_cut_frames_or_a_cut_folder_that_its_owner_spelled_in_another_form` in `tests/cli/copies/updates.rs`.

@@ -92,7 +92,8 @@ impl Get {
         updated.left.extend(originals);
         updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
         let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
-        let value = if has_changes || !updated.untouched.is_empty() || !updated.spared.is_empty() {
+        let named = [&updated.untouched, &updated.reset, &updated.spared];
+        let value = if has_changes || named.iter().any(|paths| !paths.is_empty()) {
             json!(updated)
         } else {
             json!(updated.progress)
@@ -164,6 +165,8 @@ impl Get {
         }
         if self.replace || self.delete || self.watch || self.adopt {
             self.copy(asked.scope.clone()).recognise(&capability).await?;
+        } else {
+            self.copy(asked.scope.clone()).recall_modes(&capability).await?;
         }
         let scope = Contents::Listed(capability.clone()).resolve(asked).await?;
         let listing = context.out.waiting("listing");
@@ -189,7 +192,7 @@ impl Get {
         Ok((capability, copy, inventory))
     }
 
-    /// Like [`Self::list`], but an update passes over a path that the destination has and the
+    /// Like [`Self::list`], but an update passes over what the destination has and the
     /// version lacks. That is no mistake in the command. The update names it once the rest is done.
     async fn list_unless_cut(
         &self,
@@ -201,18 +204,10 @@ impl Get {
         let is_absent = listed.as_ref().is_err_and(|it| it.outcome() == Outcome::NotFound);
         let updates = (self.delete || self.watch) && !self.dry_run;
         let Some(scope) = scope.filter(|_| is_absent && updates) else { return listed };
-        let (held, mut rest) = (version.terms().await?.scope, Vec::new());
-        for path in scope.paths() {
-            // What the capability does not cover looks absent too, but no update would name it.
-            let is_cut = held.covers(path)
-                && self.dest.join(path.as_str()).symlink_metadata().is_ok()
-                && matches!(version.stat(path).await, Err(Refusal::NoSuchPath(_)));
-            rest.extend((!is_cut).then(|| path.clone()));
+        match version.without_cut(scope, &self.dest).await? {
+            Some(rest) => self.list(version, Some(&rest), needs_paths).await,
+            None => listed,
         }
-        if rest.len() == scope.paths().len() || (rest.is_empty() && scope.frames().is_empty()) {
-            return listed;
-        }
-        self.list(version, Some(&Scope::new(rest, scope.frames().into())?), needs_paths).await
     }
 
     async fn list(
@@ -340,6 +335,12 @@ fn complete(
         out.note(format_args!(
             "{} had the share's bytes with another time or mode, such as `{}`. Those stay, as {why}",
             counted(updated.untouched.len() as u64, "file"),
+            escape(path)
+        ));
+    }
+    for path in &updated.reset {
+        out.note(format_args!(
+            "`{}` now has the share's executable bit; if the other was your own, run chmod again",
             escape(path)
         ));
     }

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use countdown_content::upgrade_page;
@@ -57,6 +57,11 @@ impl DiskCache {
             return upgrade_page(page, scope.covers(path)).map(Bytes::from);
         }
         page.starts_with(HEADER).then(|| page.slice(HEADER.len()..))
+    }
+
+    /// When a page was stored. It waits for the disk.
+    pub fn stored_at(&self, path: &SharePath, cursor: u64) -> Option<SystemTime> {
+        self.file(path, cursor).metadata().and_then(|it| it.modified()).ok()
     }
 
     /// A failure costs only a unit next time, so it is logged and no more.

@@ -2,8 +2,10 @@
 
 use std::fs::File;
 
+use serde_json::{Value, json};
+
 use super::shared;
-use crate::common::{Cluster, eventually, skip, write};
+use crate::common::{BINARY, Cluster, eventually, skip, write};
 use crate::living::publish;
 use crate::true_copies::shell;
 
@@ -39,25 +41,54 @@ fn a_users_chmod_stays_and_the_owners_arrives() {
     assert_eq!(modes(), "- x - x -\n");
 }
 
-#[test]
-fn a_copy_whose_record_has_no_modes_follows_the_share() {
+/// Makes the record of `out` as release 0.6 wrote it: without the rows of the two marks about modes.
+fn drop_modes(cluster: &Cluster) {
     const ROW_BYTES: usize = 33;
-    let (cluster, get) = shared("echo 1 > hook; chmod +x hook");
-    let agent = cluster.agent(1);
-    agent.ok(&get);
-    // As release 0.6 wrote it: without the rows of the two marks about modes.
-    let path = shell(&cluster, "grep -rl '^countdown copy' homes/agent-1/cache/copies");
+    let path = shell(cluster, "grep -rl '^countdown copy' homes/agent-1/cache/copies");
     let record = std::fs::read(cluster.path(path.trim())).unwrap();
     let (head, rows) = record.split_at(record.iter().position(|byte| *byte == 0).unwrap() + 1);
     let is_old = |row: &&[u8]| !row.windows(16).any(|mark| mark == [2; 16] || mark == [3; 16]);
     let old = Vec::from_iter(rows.chunks(ROW_BYTES).filter(is_old)).concat();
     assert!(old.len() < rows.len());
     write(cluster.path(path.trim()), [head, &old].concat());
+}
 
+#[test]
+fn a_copy_whose_record_has_no_modes_follows_the_share() {
+    let (cluster, get) = shared("echo 1 > hook; chmod +x hook");
+    let agent = cluster.agent(1);
+    agent.ok(&get);
+    drop_modes(&cluster);
     publish(&cluster, "chmod -x hook");
     agent.ok(&format!("{get} --delete --path keep"));
     agent.ok(&format!("{get} --delete"));
     assert_eq!(shell(&cluster, "stat -c %A out/hook | cut -c 4"), "-\n");
+}
+
+#[test]
+fn a_users_chmod_outlasts_the_first_update_of_such_a_copy_or_is_named() {
+    let all = json!(["given", "taken", "their-given", "their-taken"]);
+    let later_listing = format!("{BINARY} --home homes/agent-1 ls CAP");
+    let cases = [
+        ("", "true", "given\ntheir-given\n", Value::Null),
+        (" --delete", "true", "given\ntheir-given\n", Value::Null),
+        (" --delete", "rm -r homes/agent-1/cache/listings", "taken\ntheir-given\n", all.clone()),
+        (" --delete", &later_listing, "taken\ntheir-given\n", all),
+    ];
+    for (option, meanwhile, executable, reset) in cases {
+        let (cluster, get) =
+            shared("echo 1 | tee given taken their-given their-taken; chmod +x *taken");
+        cluster.agent(1).ok(&get);
+        drop_modes(&cluster);
+        shell(&cluster, "chmod +x out/given; chmod -x out/taken");
+        publish(&cluster, "chmod +x their-given; chmod -x their-taken");
+        shell(&cluster, &meanwhile.replace("CAP", get.split(' ').nth(1).unwrap()));
+        for reset in [reset, Value::Null] {
+            assert_eq!(cluster.agent(1).json(&format!("{get}{option}"))["reset"], reset);
+            let found = shell(&cluster, "find out -type f -perm -100 -printf '%f\\n' | sort");
+            assert_eq!(found, executable, "{option} after {meanwhile}");
+        }
+    }
 }
 
 #[test]
@@ -135,6 +166,29 @@ fn a_named_path_that_is_cut_stops_no_other_update_but_a_mistyped_one_does() {
         assert_eq!(shell(&cluster, "cat out/*/*"), "a/bid\na/plate\nb/plate\n");
         assert!(cluster.agent(1).refused(3, &get).contains("`b`"));
         assert_eq!(shell(&cluster, "cat out/*/*"), "retake\nb/plate\n");
+    }
+}
+
+#[test]
+fn nor_do_cut_frames_or_a_cut_folder_that_its_owner_spelled_in_another_form() {
+    let (nfc, nfd) = ("caf\u{e9}", "cafe\u{301}");
+    let cases = [
+        ("b", "b/f.#@1-2".to_owned(), "mv b c"),
+        ("b", "b/f.#@1-2".to_owned(), "rm b/f.*"),
+        (nfd, nfc.to_owned(), "mv caf* c"),
+        (nfd, format!("{nfc}/f.#@1-2"), "mv caf* c"),
+    ];
+    for (folder, typed, cut) in cases {
+        let (cluster, get) = shared(&format!(
+            "mkdir a {folder}; echo 1 | tee a/plate a/bid {folder}/f.1 {folder}/notes"
+        ));
+        let (agent, get) = (cluster.agent(1), format!("{get} --delete --path a {typed}"));
+        agent.ok(&get);
+        publish(&cluster, &format!("{cut}; rm a/bid"));
+        agent.refused(3, &format!("{get} typo.#@1-2"));
+        assert_eq!(shell(&cluster, "ls out/a"), "bid\nplate\n");
+        assert!(agent.refused(3, &get).contains("is not in this version"), "{typed}");
+        assert_eq!(shell(&cluster, &format!("ls out/a; cat out/{folder}/f.1")), "plate\n1\n");
     }
 }
 

@@ -322,15 +322,23 @@ impl Destination {
         let (place, mut wanted) = (guard.place(path), entry);
         let (Rules { overwrites, adopts, .. }, in_share) =
             (guard.rules(), entry.attributes.executable);
-        if guard.was_executable(place) == Some(in_share) && !overwrites && !adopts {
+        let (was, is) = (guard.was_executable(place), is_executable(&file.metadata()?));
+        if was == Some(in_share) && !overwrites && !adopts {
             // The share has not changed that bit, so any change is the user's.
-            wanted.attributes.executable = is_executable(&file.metadata()?);
+            wanted.attributes.executable = is;
         }
         let has_attributes = entry.attributes.modified.is_some();
         if wanted != entry && has_attributes && keeps_modes(file)? {
             guard.changes.lock().untouched.push(path.as_str().into());
         }
         let likeness = self.keep_equal(file, path, wanted)?;
+        let is_reset = match likeness {
+            Likeness::Bytes => has_attributes && is != in_share && keeps_modes(file)?,
+            _ => is != in_share && is != is_executable(&file.metadata()?),
+        };
+        if is_reset && was.is_none() && !overwrites && !adopts {
+            guard.changes.lock().reset.push(path.as_str().into());
+        }
         if let Likeness::Same = likeness {
             guard.note_executable(place, Some(in_share));
         }

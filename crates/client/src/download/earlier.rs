@@ -4,7 +4,9 @@
 //! does not show who wrote a file, so these marks count only once the user adopts the folder.
 
 use std::collections::BTreeSet;
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use countdown_content::{Kind, Listing, Proven, read_own_page};
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
@@ -59,18 +61,38 @@ async fn listed(
     held: &Scope,
     asked: &Scope,
     top: &Path,
-) -> std::vec::IntoIter<(SharePath, Mark)> {
+) -> impl Iterator<Item = (SharePath, Mark)> + use<> {
+    let names = cached_names(cache, held, asked, top).await;
+    names.into_iter().map(|it| (it.path, Mark::of(&it.kind)))
+}
+
+/// A name of a cached listing that a folder has too.
+pub(super) struct CachedName {
+    pub path: SharePath,
+    pub kind: Kind,
+    /// What the folder has there.
+    pub found: Metadata,
+    pub cached_at: Option<SystemTime>,
+}
+
+pub(super) async fn cached_names(
+    cache: &DiskCache,
+    held: &Scope,
+    asked: &Scope,
+    top: &Path,
+) -> Vec<CachedName> {
     let mut seen = BTreeSet::from([SharePath::root()]);
     for scope in [held, asked] {
         seen.extend(
             scope.paths().iter().chain(scope.frames().iter().map(|it| &it.folder)).cloned(),
         );
     }
-    let (mut waiting, mut marks) = (Vec::from_iter(seen.iter().map(|it| (it.clone(), 0))), vec![]);
+    let (mut waiting, mut names) = (Vec::from_iter(seen.iter().map(|it| (it.clone(), 0))), vec![]);
     while let Some((path, cursor)) = waiting.pop() {
         let body = cache.load(held, &path, cursor).await;
         let page = body.and_then(|body| read_own_page(held, &path, cursor, &body));
         let Some(Proven { listing, spelled, .. }) = page else { continue };
+        let cached_at = cache.stored_at(&path, cursor);
         let place: PathBuf = spelled.iter().fold(top.to_owned(), |above, it| above.join(&**it));
         let found = match listing {
             Listing::File(file) => vec![(path, place, Kind::File(file))],
@@ -83,12 +105,13 @@ async fn listed(
                 below.collect()
             }
         };
-        for (path, _, kind) in found.into_iter().filter(|it| it.1.symlink_metadata().is_ok()) {
+        for (path, place, kind) in found {
+            let Ok(found) = place.symlink_metadata() else { continue };
             if kind.is_folder() && seen.insert(path.clone()) {
                 waiting.push((path.clone(), 0));
             }
-            marks.push((path, Mark::of(&kind)));
+            names.push(CachedName { path, kind, found, cached_at });
         }
     }
-    marks.into_iter()
+    names
 }

@@ -82,6 +82,9 @@ pub struct Updated {
     /// Files that have the share's bytes and keep another time or mode, as they may be the user's.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub untouched: Vec<String>,
+    /// Files whose executable bit it has set as the share has it, though the user may have changed that.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub reset: Vec<String>,
     /// Files that stay as they were, as they are [spared](KeptCopy::sparing).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub spared: Vec<String>,
@@ -165,8 +168,8 @@ impl KeptCopy {
     /// What has been deleted or renamed since the last success, for a caller that gives up.
     pub fn take_changes(&mut self) -> Changes {
         let mut changes = std::mem::take(&mut *self.changes.lock());
-        let Changes { deleted, left, untouched, spared, .. } = &mut changes;
-        for paths in [deleted, left, untouched, spared] {
+        let Changes { deleted, left, untouched, reset, spared, .. } = &mut changes;
+        for paths in [deleted, left, untouched, reset, spared] {
             paths.sort();
             paths.dedup();
         }
@@ -186,6 +189,7 @@ impl KeptCopy {
             // Another folder has taken the path.
             self.known = Known::new(self.known.scope.clone());
         }
+        self.recall_modes_into(&record, version).await?;
         if record.lock().has(top, Mark::SEARCHED) {
             return Ok(());
         }
@@ -195,6 +199,36 @@ impl KeptCopy {
             let mut record = record.lock();
             marks.iter().for_each(|(path, mark)| record.add(Place::of(path, false), *mark));
             record.add(top, Mark::SEARCHED);
+            // Whatever needs the record tries again.
+            record.save().ok();
+            Ok(())
+        })
+        .await
+    }
+
+    /// The part of [`Self::recognise`] that a [download](Self::download) needs too. For most folders it
+    /// asks the group nothing.
+    pub async fn recall_modes(&self, version: &Capability) -> Result<(), Refusal> {
+        let places = version.cache_dir().zip(self.destination.canonicalize().ok());
+        if places.is_some_and(|(cache_dir, top)| Record::any_lacks_modes(cache_dir, &top)) {
+            self.recall_modes_into(&self.record(version).await?, version).await?;
+        }
+        Ok(())
+    }
+
+    async fn recall_modes_into(
+        &self,
+        record: &Arc<Mutex<Record>>,
+        version: &Capability,
+    ) -> Result<(), Refusal> {
+        if !record.lock().lacks_modes() {
+            return Ok(());
+        }
+        let modes = version.earlier_modes(&self.destination, &self.known.scope).await?;
+        let record = record.clone();
+        blocking(move || {
+            let mut record = record.lock();
+            record.recall_modes(modes);
             // Whatever needs the record tries again.
             record.save().ok();
             Ok(())
@@ -293,7 +327,7 @@ impl KeptCopy {
     }
 
     fn updated(&mut self, progress: Progress, shortfall: Shortfall) -> Updated {
-        let Changes { deleted, kept, left, untouched, spared, unrecorded, base_failure } =
+        let Changes { deleted, kept, left, untouched, reset, spared, unrecorded, base_failure } =
             self.take_changes();
         Updated {
             progress,
@@ -301,6 +335,7 @@ impl KeptCopy {
             kept,
             left,
             untouched,
+            reset,
             spared,
             unrecorded,
             base_failure,

@@ -57,6 +57,8 @@ impl Mark {
     pub const HAS_MODES: Self = Self([3; 16]);
     /// The opposite of [`Self::EXECUTABLE`], in a record that lacks [`Self::HAS_MODES`].
     pub const PLAIN: Self = Self([4; 16]);
+    /// In place of [`Self::HAS_MODES`]: such marks have been made from the cached listings.
+    pub const MODES_SOUGHT: Self = Self([5; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {

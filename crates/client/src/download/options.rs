@@ -30,6 +30,8 @@ pub struct Changes {
     pub left: Vec<String>,
     /// Files that have the share's bytes and keep another time or mode, as they may be the user's.
     pub untouched: Vec<String>,
+    /// Files whose executable bit it has set as the share has it, though the user may have changed that.
+    pub reset: Vec<String>,
     /// Files that would have been deleted or replaced, had the caller not spared them.
     pub spared: Vec<String>,
     /// Why the record of what was written could not be saved.
