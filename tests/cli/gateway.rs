@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, skip, write};
+use crate::frozen_disk::{RemoteHome, unless_hung};
 
 /// A gateway for all of `reel`, run by `agent-1`.
 struct Gateway<'a> {
@@ -94,6 +95,22 @@ fn output(mut command: Command) -> String {
     let ran = Ran::of(&mut command, "");
     assert_eq!((ran.code, ran.stderr.as_str()), (0, ""));
     String::from_utf8(ran.stdout).unwrap()
+}
+
+#[test]
+fn a_home_that_hangs_holds_up_no_file_and_no_revocation_and_joins_no_parts() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 100), ("shot/b", 100)]);
+    let Some(home) = RemoteHome::of(&cluster, "agent-1") else { return };
+    let gateway = Gateway::start(&cluster, 99);
+    assert_eq!(gateway.get("a", &[]).status, 200);
+    unless_hung(&home, || {
+        assert_eq!(gateway.get("shot/b", &[]).body, noise("shot/b", 100));
+        assert_eq!(gateway.get("shot/", &[]).status, 200);
+        assert_eq!(gateway.get("a", &["-r", "50-"]).outcome().1, "replaced");
+        gateway.revoke();
+        eventually("it is refused", || (gateway.get("a", &[]).status == 403).then_some(()));
+    });
 }
 
 /// Shares `reel/clip.mov`, of 0.88 MiB a frame, with its index at the end.

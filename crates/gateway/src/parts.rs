@@ -8,12 +8,13 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use countdown_host::Patience;
 use countdown_model::{ShareId, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
 use crate::resuming::{History, Part, Sent};
 
@@ -24,6 +25,9 @@ const SYNCS_AT_ONCE: usize = 16;
 const MAX_DATE: u64 = 1 << 34;
 const PART_TAGS: [(Part, Field); 3] =
     [(Part::Headers, *b"headers:"), (Part::Bytes, *b"bytes:::"), (Part::LaterBytes, *b"later:::")];
+
+/// A disk that takes longer counts as one that fails, which costs readers only their plain ranges.
+static DISK: Patience = Patience::new(Duration::from_secs(5));
 
 type Field = [u8; 8];
 /// A path's key, the content, the part's tag, the date and the size. Release 0.6 wrote only the first two.
@@ -65,7 +69,7 @@ impl PartsRecord {
         let mut stored = Some(HashMap::new());
         if let Some(top) = self.folder.clone() {
             let keys = keys.clone();
-            stored = spawn_blocking(move || read_rows(&top, &keys)).await.ok();
+            stored = DISK.run(move || Ok(read_rows(&top, &keys))).await.ok();
         }
         let unwritten = self.unwritten.lock();
         let history = |[own, _]: &[Field; 2]| {
@@ -124,7 +128,7 @@ impl PartsRecord {
             read(&file)?.rchunks(size_of::<Row>()).for_each(|stored| _ = lacking.remove(stored));
             append(&file, &Vec::from_iter(lacking).concat()).map(|()| rows)
         };
-        let rows = spawn_blocking(write).await??;
+        let rows = DISK.run(write).await?;
         rows.into_iter().for_each(|row| _ = self.synced.lock().put(row, ()));
         Ok(())
     }

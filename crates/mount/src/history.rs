@@ -109,7 +109,12 @@ impl History {
 
     fn rename_log(&self, suffix: &'static str) {
         if std::mem::replace(&mut self.0.memory.lock().suffix, suffix) != suffix {
-            self.save_now();
+            let shared = self.0.clone();
+            let save = move || {
+                shared.save();
+                Ok(())
+            };
+            ERRANDS.run(save).ok();
         }
     }
 
@@ -130,31 +135,19 @@ impl History {
         }
     }
 
-    /// Runs `change` with the present time, and stores what it records. Only news is waited for.
-    /// Every call moves some time of use, and a change of thread would cost as much as the call.
+    /// Runs `change` with the present time, and has what it records stored at once. To wait for that
+    /// would cost as much as the call.
     pub fn with<T>(&self, change: impl FnOnce(&mut Dates, Modified) -> T) -> T {
         let mut memory = self.0.memory.lock();
         let result = change(&mut memory.dates, now());
         let is_unsaved = !memory.dates.unsaved.is_empty();
         memory.bound_the_log();
-        if std::mem::take(&mut memory.dates.has_news) {
-            drop(memory);
-            self.save_now();
-        } else if is_unsaved && !std::mem::replace(&mut memory.will_be_saved, true) {
+        if is_unsaved && !std::mem::replace(&mut memory.will_be_saved, true) {
             drop(memory);
             let shared = self.0.clone();
             ERRANDS.post(move || shared.save());
         }
         result
-    }
-
-    fn save_now(&self) {
-        let shared = self.0.clone();
-        let save = move || {
-            shared.save();
-            Ok(())
-        };
-        ERRANDS.replace(self.0.folder.clone(), save).ok();
     }
 }
 
