@@ -42,4 +42,5 @@ That folder does not outlast a power cut or a new container. A note in the home 
 With `--read-log`, each file's first read waits for a sync, and for as long as that disk hangs. A trial that synced before every read made `get` of 2,000 small files take 1.6 to 2.5 s for 0.9 to 1.3, in debug builds on a busy machine.
 Files that are read once have two lines. Concurrent first reads of one file may each write one.
 
-READCOST
+
+The copy takes one system call for each read. In six alternating runs of debug builds on a very busy machine, a read of 4 KiB cost the peer 30 to 46 µs of processor time, for 32 to 42. The medians were 42 and 37. Peers with no read log pay nothing.
