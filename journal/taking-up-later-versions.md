@@ -39,12 +39,13 @@ A folder's rows used to be unsure after any restore. A row whose number the rest
 
 The two random tests of owners lost their ladder of options: after a restore, a plain `share` must pass, and nothing that was confirmed may be missing.
 
-The old scripts found one more fault. The note's first name, `published-SHARE.json`, was that of a file of release 0.5, which then failed in a home that had gone back.
+Of 16 older scripts about restores, twelve pass and three stop at the new questions. The last runs release 0.5 in a home of this release, which the changelog does not allow, and it gives no verdict. It found one more fault all the same. The note's first name, `published-SHARE.json`, was that of a file of release 0.5, which then failed in a home that had gone back.
 
 ## What it costs
 
 - After a restore every owner must serve once, also an administrator that only inherited the share.
 - Each publication reads and writes one file of up to 27 kB, with no sync.
+- The first `share` took 0.06 s of processor time with 10 files and 0.26 s with 10,000, in a debug build. An ordinary one took 0.08 and 0.24 s there. Release 0.7's optimised build took 0.05 and 0.21 s for the first, and 0.05 and 0.17 s for an ordinary one. These are single runs on a busy machine.
 - A take-up cannot be undone, except by restoring again. To go back on purpose, use `--allow-revert --delete-unseen`.
 - The versions between two that were handed in have no numbers in the new group. Mirrors set their files aside.
 - A share that was made after the backup has [no owners to hear](bugs/absent-owner-loses-its-say.md).
