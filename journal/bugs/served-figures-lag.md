@@ -16,7 +16,9 @@ At 2 reads a second, `show` leaves out reads for 6 s. `usage` and `audit` have t
 
 ## Fix
 
-Every reader's line reports a second after its first unreported read, at the next tick of 250 ms. Mirrors' own fetches still report only as their units run low.
+Every reader's line reports a second after its first unreported read, at the next tick of 250 ms. So do the lines of mirrors' own fetches, at a source that has up to 32 of them.
+
+Beyond that they report only as their units run low, and within 10 s of their last fetch. [The model of the target](../a-fleet-on-a-paused-clock.md) has up to 160,000 such lines. If each reported every second in which it is used, that would by our estimate be several times the leader's present work. It was not run.
 
 A reader of 1 to 12 reads a second now costs up to one report a second, where it cost one for 12 reads.
 

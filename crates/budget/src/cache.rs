@@ -21,6 +21,9 @@ use crate::stats::Via;
 use crate::{BudgetStats, Time};
 
 const MAX_LINES: usize = 1 << 18;
+/// Up to this many mirrors' lines report each second, as readers' do. In a large fleet every source has
+/// hundreds, and their reports would be most of the leader's work.
+const MAX_TIMED_FETCHERS: usize = 32;
 /// Revocations are remembered in two generations of this size. Forgetting one costs a question.
 const REVOKED_GENERATION: usize = 1 << 19;
 
@@ -61,6 +64,8 @@ pub struct Budget<W> {
     run: RunId,
     lines: HashMap<LineId, Line<W>, FixedState>,
     by_leaf: HashMap<Leaf, LineId, FixedState>,
+    /// The lines by which mirrors fetch.
+    fetching: HashSet<LineId, FixedState>,
     next_line: LineId,
     memory: Memory,
     revoked: [HashSet<CapId, FixedState>; 2],
@@ -93,6 +98,7 @@ impl<W> Budget<W> {
             run,
             lines: HashMap::default(),
             by_leaf: HashMap::default(),
+            fetching: HashSet::default(),
             next_line: 0,
             memory: Memory::default(),
             revoked: Default::default(),
@@ -361,6 +367,7 @@ impl<W> Budget<W> {
         // A unit that is settled from now on finds no line, and so is not settled twice.
         self.lines.clear();
         self.by_leaf.clear();
+        self.fetching.clear();
         batches
     }
 
@@ -539,6 +546,10 @@ impl<W> Budget<W> {
             self.woken.push_back((waiter.waker, Ok(unit)));
         }
         line.shed(now, path);
+        if line.demand.fetches {
+            self.fetching.insert(id);
+            line.is_timed = self.fetching.len() <= MAX_TIMED_FETCHERS;
+        }
         if line.gains_from_check() {
             self.checks.is_due |= line.needs_check();
             if !std::mem::replace(&mut line.listed, true) {
@@ -578,6 +589,7 @@ impl<W> Budget<W> {
                     let terms = line.terms.as_deref().map_or(0, bytes_of);
                     self.memory.discharge(line.leaf.reader, LINE_BYTES + terms);
                     self.lines.remove(&id);
+                    self.fetching.remove(&id);
                 } else {
                     (self.urgency, self.confirm) = (self.urgency.max(Urgency::Soon), true);
                 }

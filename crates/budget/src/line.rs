@@ -53,6 +53,8 @@ pub struct Line<W> {
     pub account: Account,
     pub terms: Option<Arc<Terms>>,
     pub demand: Demand,
+    /// Whether it reports a second after a read, however many units it has left.
+    pub is_timed: bool,
     /// How many peers the reader says it spreads its reads over, or 0.
     pub homes: u8,
     /// Its reads of the last second for which an even part of the window was too little.
@@ -125,6 +127,7 @@ impl<W> Line<W> {
             account: Account::default(),
             terms: None,
             demand: Demand::default(),
+            is_timed: true,
             homes: 0,
             pressing: Recent::default(),
             waiters: VecDeque::new(),
@@ -387,20 +390,18 @@ impl<W> Line<W> {
             false => need > self.told.need.max(totals.granted),
         };
         let is_done = self.account.free() == 0 || !self.demand.is_reading();
+        let is_stale = self.stale_at().is_some_and(|at| at <= now);
         if may_ask && !repeats && is_news {
             Urgency::Now
         } else if self.told.in_doubt || withdraws || self.yielded_in > self.told.sequence {
             Urgency::Soon
         } else if let Some(urgency) = self.urgency_of_reserve(now, path) {
             urgency
-        } else if self.is_stocked_for_fetching(now) {
+        } else if self.is_stocked_for_fetching(now) && !is_stale {
             Urgency::None
         } else if unreported >= 2 * min_report || (runs_low && unreported == 0) {
             Urgency::Soon
-        } else if runs_low
-            || (unreported > 0 && is_done)
-            || self.stale_at().is_some_and(|at| at <= now)
-        {
+        } else if runs_low || (unreported > 0 && is_done) || is_stale {
             // These units fill the window, and may be all that keeps a read waiting.
             let awaited = self.recalled || self.barred || !self.waiters.is_empty();
             if awaited { Urgency::Soon } else { Urgency::Routine }
@@ -411,9 +412,9 @@ impl<W> Line<W> {
         }
     }
 
-    /// When the leader's figures will have lacked a read for a second. Mirrors' fetches are too many.
+    /// When the leader's figures will have lacked a read for a second.
     fn stale_at(&self) -> Option<Time> {
-        self.told.outdated_at.filter(|_| !self.demand.fetches).map(|at| on_tick(at + PAUSE))
+        self.told.outdated_at.filter(|_| self.is_timed).map(|at| on_tick(at + PAUSE))
     }
 
     /// A line that is being read, and has a reserve beyond its allowance, reports while that still

@@ -145,7 +145,7 @@ fn units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
     world.become_mirror(1);
     bursts(&mut world, 0, 300 * MS, 30);
     assert_eq!(waited(&world), 4);
-    assert!(world.peers[0].budget.stats().reports <= 120 / 30);
+    assert!(world.peers[0].budget.stats().reports <= 1 + 9, "one a second");
     world.pass(QUIET);
     assert_eq!((world.units().served, world.units().outstanding), (120, 48));
 
@@ -162,9 +162,28 @@ fn units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
 }
 
 #[test]
+fn a_source_with_many_mirrors_reports_their_fetches_only_as_units_run_low() {
+    let mut world = world();
+    for mirror in 100..132 {
+        world.become_new_mirror(mirror);
+        world.read(0);
+    }
+    world.pass(2 * QUIET);
+    let before = world.peers[0].budget.stats().reports;
+    world.become_mirror(1);
+    bursts(&mut world, 0, 300 * MS, 30);
+    assert!(world.peers[0].budget.stats().reports - before <= 120 / 30);
+}
+
+#[test]
 fn the_ledger_lacks_no_read_for_much_over_a_second_at_any_rate() {
-    for gap in [90, 330, 500, 990, 1_500] {
+    for (gap, fetches) in
+        [90, 330, 500, 990, 1_500].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut world = world();
+        if fetches {
+            world.become_mirror(1);
+        }
         let mut read_at = Vec::new();
         for elapsed in (0..12_000).step_by(10) {
             if elapsed % gap == 0 {

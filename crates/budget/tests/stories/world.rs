@@ -135,6 +135,12 @@ impl World {
         self.leaf = self.grantor.grant_fetches(peer);
     }
 
+    /// Like [`Self::become_mirror`], for a peer that only fetches.
+    pub fn become_new_mirror(&mut self, peer: u8) {
+        self.grantor.add_peer(peer);
+        self.become_mirror(peer);
+    }
+
     /// Delegates `reads` as a grantor does, with 20 ms and a call of `meanwhile` between tries.
     pub fn delegate(&mut self, reads: u64, meanwhile: impl Fn(&mut Self)) -> Result<Done, Refusal> {
         let request = self.grantor.delegation(self.leaf.cap, reads);
