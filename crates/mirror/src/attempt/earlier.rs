@@ -16,6 +16,8 @@ impl Attempt<'_> {
         (has_newest, may_fetch): (bool, bool),
         moved_on: impl Future<Output = ()>,
     ) -> Result<(), Refusal> {
+        let is_away = Store(&self.share.home).require_in_reach(&self.share.name).is_err();
+        let may_fetch = may_fetch && !is_away;
         let (client, Appointment { share, peer, scope, .. }) =
             (&self.replicator.client, self.appointment);
         let owes_check = self.memory.lock().owes_check;
@@ -51,7 +53,8 @@ impl Attempt<'_> {
         };
         let mut memory = self.memory.lock();
         memory.awaits_source = awaited || awaits_source;
-        (memory.owes_check, memory.is_retry_due) = (false, false);
+        // A look without the disk says nothing of it, so the first attempt that has it looks again.
+        (memory.owes_check, memory.is_retry_due) = (is_away, false);
         memory.damaged_records.remove(&Hash::default());
         drop(memory);
         // The check has not seen a loss that was found after it, so that leaves another owed.

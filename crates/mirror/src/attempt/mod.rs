@@ -147,8 +147,7 @@ impl<'a> Attempt<'a> {
         while matches!(copied, Err(Refusal::LocalFault(_))) && self.make_room().await? {
             copied = self.copy_newest().await;
         }
-        let is_in_reach = Store(&self.share.home).require_in_reach(share).is_ok();
-        self.tend_earlier((copied.is_ok(), is_in_reach), moved_on).await?;
+        self.tend_earlier((copied.is_ok(), true), moved_on).await?;
         copied?;
         // An earlier version has shown a loss, which may be the newest's too.
         if self.memory.lock().tree.is_none() {
