@@ -67,6 +67,8 @@ pub enum MirrorCommand {
     },
     /// On a peer: serve the files that FOLDER already has, rather than fetch them
     Adopt { share: Name, folder: PathBuf },
+    /// On a full mirror: write its copy into DEST as ordinary files. No other device need be running
+    Export(super::export::Export),
     /// On a peer: let owners appoint it. At first only administrators may
     Allow {
         #[command(flatten)]
@@ -92,6 +94,7 @@ impl MirrorCommand {
             Self::List { share } => list(context, share).await,
             Self::Verify { share, on } => verify(context, share, on).await,
             Self::Adopt { share, folder } => adopt(context, share, folder).await,
+            Self::Export(export) => export.run(context).await,
             Self::Allow { owners, bytes } => owners.set(Consent::Allowed { bytes }, context).await,
             Self::Deny(owners) => owners.set(Consent::Denied, context).await,
         }
@@ -550,7 +553,7 @@ async fn note_work_in_store(client: &Client, mirror: &Appointment, out: Output) 
 fn note_later_work(peer: &Name, share: &Name, out: Output) {
     out.note(format_args!(
         "{peer} holds a version of `{share}` that the restored group does not know, which may be \
-         later work; see `mirrors/{share}` in its home, and any folder that it has adopted"
+         later work; `countdown mirror export {share} DEST` there writes its newest"
     ));
 }
 

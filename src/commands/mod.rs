@@ -7,6 +7,7 @@ mod batch;
 mod consent;
 mod demo;
 mod devices;
+mod export;
 mod gateway;
 mod get;
 mod grantor;

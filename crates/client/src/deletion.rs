@@ -4,6 +4,7 @@
 //! given from here, or find for themselves.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use countdown_content::{Library, STORES};
 use countdown_model::command::{Command, Receipt};
@@ -15,6 +16,9 @@ use countdown_model::{Name, Refusal, Scope};
 use futures::future::join_all;
 
 use crate::Client;
+
+/// Mounts and gateways drop what they have cached within about a second of a revocation.
+const CACHES_DROPPED: Duration = Duration::from_secs(3);
 
 /// What an owner asks to have deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +37,7 @@ pub struct Cleared {
     /// The number of the version that a prune counts back from. Later ones stay.
     as_of: u64,
     leave: Leave,
-    /// The mirrors that get no leave, as the copy that was found is theirs or may be.
+    /// The mirrors that get no leave, as the copy that was found is theirs.
     keepers: Vec<Name>,
 }
 
@@ -75,7 +79,8 @@ impl Client {
     }
 
     /// Looks for the copies that `deletion` would leave, and refuses if it would take the last.
-    /// Changes nothing. For an unshare, the copy is read whole.
+    /// For an unshare, the copy is read whole. It changes nothing, except that an unshare which is to revoke
+    /// does so first if the copy is on a mount that may be reading the share.
     pub async fn clear(&self, share: Name, deletion: Deletion) -> Result<Cleared, Refusal> {
         self.clear_as_of(share, deletion, u64::MAX).await
     }
@@ -104,7 +109,7 @@ impl Client {
                 (Leave::None, Vec::new())
             }
             Deletion::Prune { .. } => copies.after_prune(deletion, as_of).await?,
-            Deletion::Unshare { .. } => copies.after_unshare().await?,
+            Deletion::Unshare { revoke } => (copies.after_unshare(revoke).await?, Vec::new()),
         };
         // The check may have taken hours. The mirrors would keep such a version, but of an ended share.
         if let Leave::Outside(root) = leave
@@ -234,70 +239,39 @@ impl Copies<'_> {
         Ok((leave, Vec::from_iter(keeper)))
     }
 
-    /// The publisher's folder counts, or one that a mirror has adopted. Also names the mirrors that
-    /// have not said what would go with their stores.
-    async fn after_unshare(&self) -> Result<(Leave, Vec<Name>), Refusal> {
+    /// The publisher's folder counts, or one that a mirror has adopted.
+    async fn after_unshare(&self, revoke: bool) -> Result<Leave, Refusal> {
         if self.mirrors.is_empty() && !self.publisher_may_have_store().await {
-            return Ok((Leave::None, Vec::new()));
+            return Ok(Leave::None);
         }
-        let root = self.share.newest.root;
-        let check = Check::Outside { root };
-        let refusal = match self.at_publisher(check.clone()).await {
-            Ok(copy) => match self.apart_from_stores(&copy).await {
-                Ok(silent) => return Ok((Leave::Outside(root), silent)),
-                Err(peer) => {
-                    self.last_copy(peer, "the shared folder shows that mirror's own files")
-                }
-            },
-            Err(lack) => {
-                let peer = self.mirrors.first().map_or(&self.share.publisher, |it| &it.peer);
-                self.last_copy(peer, &lack)
+        let peer = self.mirrors.first().map_or(&self.share.publisher, |it| &it.peer);
+        let is_sure = self.find_outside().await.map_err(|lack| self.last_copy(peer, &lack))?;
+        // Without `revoke`, the ledger refuses while a grant is live.
+        if !is_sure && revoke {
+            let (share, all) = (self.share.name.clone(), Scope::everything());
+            if self.client.revoke_share(share, all).await?.revoked > 0 {
+                tokio::time::sleep(CACHES_DROPPED).await;
+                let refuse =
+                    |lack| self.last_copy(peer, &format!("{lack} now that all grants are revoked"));
+                self.find_outside().await.map_err(refuse)?;
             }
+        }
+        Ok(Leave::Outside(self.share.newest.root))
+    }
+
+    /// False if the copy counts only with no live grant. The error is about the publisher's.
+    async fn find_outside(&self) -> Result<bool, String> {
+        let check = Check::Outside { root: self.share.newest.root };
+        let lack = match self.at_publisher(check.clone()).await {
+            Ok(marks) => return Ok(marks.is_empty()),
+            Err(lack) => lack,
         };
         for mirror in &self.mirrors {
-            if let Ok(Some(copy)) = self.at_mirror(mirror, check.clone()).await
-                && let Ok(silent) = self.apart_from_stores(&copy).await
-            {
-                return Ok((Leave::Outside(root), silent));
+            if let Ok(Some(marks)) = self.at_mirror(mirror, check.clone()).await {
+                return Ok(marks.is_empty());
             }
         }
-        Err(refusal)
-    }
-
-    /// The mirrors that do not answer. The error is one with whose store a file of `copy` would go.
-    async fn apart_from_stores(&self, copy: &FileMarks) -> Result<Vec<Name>, &Name> {
-        // A publisher that was a mirror frees its store by this command too.
-        if self.share.publisher == self.myself
-            && !matches!(self.at_publisher(Check::Store).await, Ok(own) if own.is_disjoint(copy))
-        {
-            return Err(&self.myself);
-        }
-        let is_apart =
-            async |it| Some(self.at_mirror(it, Check::Store).await.ok()??.is_disjoint(copy));
-        let answers = join_all(self.mirrors.iter().map(is_apart)).await;
-        let with = |wanted| {
-            let all = self.mirrors.iter().zip(&answers);
-            all.filter(move |(_, answer)| **answer == wanted).map(|(it, _)| &it.peer)
-        };
-        if let Some(peer) = with(Some(false)).next() {
-            return Err(peer);
-        }
-        self.linking_stores(copy).await.map_or_else(|| Ok(with(None).cloned().collect()), Err)
-    }
-
-    /// One of two devices whose stores link the same file of `copy`, as after `cp -al` of a store. Each
-    /// sees a name outside its own store, but both names would go.
-    async fn linking_stores(&self, copy: &FileMarks) -> Option<&Name> {
-        let mirrors = self.mirrors.iter().map(|it| (&it.peer, it.endpoint.as_ref()));
-        let own = self.has_store_as_publisher().then_some((&self.myself, None));
-        let stores = Some(Vec::from_iter(mirrors.chain(own))).filter(|all| all.len() > 1)?;
-        let answers =
-            join_all(stores.iter().map(|(peer, at)| self.at(peer, *at, Check::Linked))).await;
-        let mut seen = FileMarks::new();
-        let mut is_second =
-            |linked: &FileMarks| linked.intersection(copy).any(|it| !seen.insert(*it));
-        let place = answers.iter().position(|it| it.iter().flatten().any(&mut is_second))?;
-        Some(stores[place].0)
+        Err(lack)
     }
 
     fn stores(&self) -> Vec<Store<'_>> {
@@ -320,7 +294,7 @@ impl Copies<'_> {
     async fn publisher_may_have_store(&self) -> bool {
         self.share.publisher_holds.is_some()
             || self.has_store_as_publisher()
-            || self.at_publisher(Check::Store).await.is_ok_and(|files| !files.is_empty())
+            || self.at_publisher(Check::Store).await.is_ok()
     }
 
     /// This command then frees that store, and needs a leave for it.
@@ -346,8 +320,8 @@ impl Copies<'_> {
             Ok(None) if is_outside => "no longer has the newest version's files",
             Ok(None) => "no longer has the newest version's files as they were shared",
             Ok(Some(_)) => {
-                "has the newest version's files, but in a mirror's store or on a mount that may \
-                 only show one"
+                "has the newest version's files, but in a mirror's store or on a mount that \
+                 keeps no files of its own"
             }
             Err(Refusal::NoPeer) => "is not serving",
             Err(_) => "has not confirmed that it has the newest version",

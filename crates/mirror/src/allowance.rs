@@ -14,6 +14,7 @@ use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::names::Names;
 use crate::own_names::OwnNames;
 use crate::store::Store;
 use crate::withdrawn::{Room, WithdrawnList};
@@ -23,8 +24,6 @@ use crate::{blocking, local};
 const BLOCK_BYTES: u64 = 4 << 10;
 /// The library keeps a tree of hashes for each file.
 const BYTES_PER_HASH_BYTE: u64 = 256;
-/// What a folder stores with each name.
-const NAME_OVERHEAD: u64 = 16;
 /// Whom each share was last fetched for. It outlasts the appointment, as the copy does.
 const SPONSORS_FILE: &str = "sponsors.json";
 
@@ -56,7 +55,7 @@ impl Allowance {
         }
     }
 
-    /// Refuses unless the library's record of a version that it lacks would fit.
+    /// Refuses unless the records of a version that it lacks would fit, in the library and in the store.
     pub async fn require_to_record(
         self,
         client: &Client,
@@ -64,7 +63,7 @@ impl Allowance {
     ) -> Result<(), Refusal> {
         self.charge(client).await?;
         let manifest = manifest.clone();
-        blocking(move || self.require(|| manifest.record_bytes())).await
+        blocking(move || self.require(|| manifest.record_bytes().saturating_mul(2))).await
     }
 
     /// Refuses unless `files` fit among the `objects`. It waits for the disk.
@@ -119,8 +118,9 @@ impl Allowance {
         sponsors.insert(share.clone(), *key);
         let (library, mut seen, mut used) = (Library::open(home.library_dir())?, HashSet::new(), 0);
         for (share, _) in sponsors.iter().filter(|(_, sponsor)| *sponsor == key) {
-            used += bytes_in(&Store(home).own_names(share), &mut seen).map_err(local)?;
-            used += library.record_bytes(share);
+            let store = Store(home).own_names(share);
+            used += bytes_in(&store, &mut seen).map_err(local)?;
+            used += library.record_bytes(share) + Names(&store).bytes(share);
             used += WithdrawnList::bytes_of(home, share);
         }
         Ok(used)
@@ -199,13 +199,8 @@ pub(crate) fn without_holes(entry: &FileEntry) -> u64 {
 }
 
 /// What a file of `size` takes.
-pub(crate) fn on_disk(size: u64) -> u64 {
+fn on_disk(size: u64) -> u64 {
     size.div_ceil(BLOCK_BYTES).max(1).saturating_mul(BLOCK_BYTES)
-}
-
-/// About what a new name takes. A folder or a link has a block of its own.
-pub(crate) fn name_bytes(name: &str, is_file: bool) -> u64 {
-    name.len() as u64 + NAME_OVERHEAD + if is_file { 0 } else { BLOCK_BYTES }
 }
 
 /// Notes whom a share is fetched for. If the record is damaged it starts from `anew`, or else is false.

@@ -13,13 +13,16 @@ use countdown_content::FileEntry;
 use countdown_host::deep::{self, at};
 use countdown_host::durable;
 use countdown_model::Hash;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 
-use crate::own_names::DRAFT;
-
+/// The name under which a file is made, before it is renamed into its place.
+pub(crate) const DRAFT: &str = ".countdown-draft";
 const COPY_BYTES: u64 = 1 << 20;
 /// Copies are synced one by one, and a disk joins the syncs of this many threads.
 const COPIES_AT_ONCE: usize = 32;
-/// A file that the store should have, and the one that has its bytes.
+
+/// A file that should be made, and the one that has its bytes.
 pub(crate) struct Wanted {
     pub source: PathBuf,
     pub place: PathBuf,
@@ -32,10 +35,21 @@ pub(crate) fn copy_all(
     files: &[Wanted],
     progress: &(dyn Fn(u64) + Sync),
 ) -> io::Result<()> {
-    let copy_part = |number: usize, part: &[Wanted]| {
-        let draft = folder.join(format!("{DRAFT}-{number}"));
-        part.iter().try_for_each(|file| put(&draft, &file.place, |to| copy(file, to, progress)))
-    };
+    in_parts(folder, files, |draft, part| {
+        part.iter().try_for_each(|file| {
+            let make = |to: &Path| copy(file, to, progress)?.sync_all();
+            put(draft, &file.place, make)
+        })
+    })
+}
+
+/// Gives each of some threads a part of `files`, and the name of a draft in `folder`.
+pub(crate) fn in_parts<T: Sync>(
+    folder: &Path,
+    files: &[T],
+    work: impl Fn(&Path, &[T]) -> io::Result<()> + Sync,
+) -> io::Result<()> {
+    let copy_part = &|number: usize, part| work(&folder.join(format!("{DRAFT}-{number}")), part);
     std::thread::scope(|threads| {
         let parts = files.chunks(files.len().div_ceil(COPIES_AT_ONCE).max(1)).enumerate();
         let start =
@@ -47,11 +61,37 @@ pub(crate) fn copy_all(
     })
 }
 
-pub(crate) fn put(
+/// Makes nothing, and is false, if the copy does not hash rightly. It replaces no file.
+pub(crate) fn copy_if_sound(
+    file: &Wanted,
     draft: &Path,
-    place: &Path,
-    make: impl Fn(&Path) -> io::Result<()>,
-) -> io::Result<()> {
+    progress: impl Fn(u64),
+) -> io::Result<bool> {
+    let Wanted { place, entry, .. } = file;
+    remove(draft)?;
+    let made = copy(file, draft, progress).and_then(|copy| {
+        let found = FileEntry::of_file(&copy, copy.metadata()?.len())?;
+        let is_sound = found.content() == entry.content();
+        if is_sound {
+            copy.sync_all().and_then(|()| at(place, |place| rename_to_new(draft, place)))?;
+        }
+        Ok(is_sound)
+    });
+    if !matches!(made, Ok(true)) {
+        remove(draft).ok();
+    }
+    made
+}
+
+fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {
+    match renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
+        // Many a network disk lacks that call.
+        Err(Errno::INVAL) if to.symlink_metadata().is_err() => fs::rename(from, to),
+        renamed => Ok(renamed?),
+    }
+}
+
+fn put(draft: &Path, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
     remove(draft)?;
     // Half a copy would keep a disk full.
     make(draft).and_then(|()| deep::rename(draft, place)).inspect_err(|_| drop(remove(draft)))
@@ -66,7 +106,7 @@ fn copy(
     Wanted { source, entry, .. }: &Wanted,
     to: &Path,
     progress: impl Fn(u64),
-) -> io::Result<()> {
+) -> io::Result<File> {
     let (source, mut to) = (deep::open(source)?, File::create_new(to)?);
     for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
         let length = (entry.size - offset).min(COPY_BYTES);
@@ -81,8 +121,7 @@ fn copy(
         progress(length);
     }
     progress(1);
-    set_attributes(&to, entry.attributes)?;
-    to.sync_all()
+    set_attributes(&to, entry.attributes).map(|()| to)
 }
 
 pub(crate) fn remove(place: &Path) -> io::Result<()> {
@@ -93,6 +132,15 @@ pub(crate) fn remove(place: &Path) -> io::Result<()> {
         }
         removed => removed,
     }
+}
+
+pub(crate) fn has_bytes(
+    file: &Path,
+    entry: FileEntry,
+    after_read: impl Fn(u64) -> ControlFlow<()>,
+) -> bool {
+    deep::look(file).is_ok_and(|it| it.is_file() && it.len() == entry.size)
+        && hash_of(file, after_read).is_ok_and(|it| it == entry.hash)
 }
 
 /// From the disk, and not the page cache.

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -13,14 +12,15 @@ use countdown_content::{
 };
 use countdown_host::deep;
 use countdown_model::delivery::is_a_deleted_files_name;
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{GroupId, Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 
-use crate::copying::{self, Wanted, hash_of};
-use crate::own_names::{DRAFT, OwnNames, TREE, TWINS, names_in};
+use crate::copying::{self, Wanted};
+use crate::names::Names;
+use crate::own_names::OwnNames;
 use crate::store::Store;
-use crate::{local, while_awaited};
+use crate::{local, old_tree, while_awaited};
 
 /// A busy mirror skips versions, so the last take of a file that it has may be some way back.
 const VERSIONS_SEARCHED: usize = 16;
@@ -78,10 +78,14 @@ impl Holding<'_> {
         Ok(self.mirrored.take_in_records()?)
     }
 
-    /// Turns the versions' folders of release 0.5 into objects. What it cannot move is served in place.
+    /// Turns the versions' folders of release 0.5 into objects, and takes an old tree away. What it cannot
+    /// move is served in place.
     pub fn migrate(&self) {
         if let Err(why) = self.move_old_folders_in() {
             tracing::warn!(share = %self.share.name, "cannot yet store its files by hash: {why}");
+        }
+        if let Err(why) = old_tree::retire(self) {
+            tracing::warn!(share = %self.share.name, "cannot yet remove its old tree: {why}");
         }
     }
 
@@ -96,9 +100,16 @@ impl Holding<'_> {
     }
 
     /// Makes the recorded version `root` the newest. False if [`Mirrored::reread_reused`] finds damage.
-    pub fn take_as_newest(&self, root: Hash, scope: &Scope) -> Result<bool, Refusal> {
+    pub fn take_as_newest(
+        &self,
+        root: Hash,
+        number: (GroupId, u64),
+        scope: &Scope,
+    ) -> Result<bool, Refusal> {
         let LocalShare { library, id, .. } = self.share;
         self.mirrored.set_newest(root)?;
+        Names(&self.own).add(self.share, root);
+        Names(&self.own).set_number(root, number);
         let since = |completed| library.manifest_for(*id, root, scope, Some((completed, &[]))).ok();
         let changes = self.mirrored.completed().filter(|it| *it != root).and_then(since);
         let entries = changes.iter().flat_map(|it| it.entries(scope));
@@ -122,17 +133,14 @@ impl Holding<'_> {
         self.mirrored.lacking(root, scope, survey, self.gain)
     }
 
-    /// Takes out of `lacking` the files that turn up with no need for more disk: in the store, in its
-    /// tree, and in adopted folders.
+    /// Takes out of `lacking` the files that turn up with no need for more disk: in the store, and in
+    /// adopted folders.
     pub fn gather(&self, lacking: &mut Files) -> Result<(), Refusal> {
         let (store, name) = (Store(&self.share.home), &self.share.name);
         if lacking.is_empty() || store.require_in_reach(name).is_err() || self.own.is_anothers() {
             return Ok(());
         }
         self.take_in(lacking, Whence::Store)?;
-        if self.link_from_tree(lacking) {
-            self.take_in(lacking, Whence::Store)?;
-        }
         self.take_in(lacking, Whence::LastPlace)?;
         if let Some(folder) = store.adopted(name)? {
             // Opened again, as the folder may now lead to a place that did not count before.
@@ -201,43 +209,16 @@ impl Holding<'_> {
         Ok(self.mirrored.take_in(lacking, whence, &progress)?)
     }
 
-    /// The tree keeps the bytes of an object that was deleted, and may have a second copy of one that
-    /// has rotted. False if it has none of `lacking`.
-    fn link_from_tree(&self, lacking: &Files) -> bool {
-        let (tree, twins) = (self.own.store.join(TREE), self.own.store.join(TWINS));
-        let by_hash =
-            |name: String| Some((name.split('-').next()?.parse().ok()?, twins.join(&name)));
-        let twins: HashMap<Hash, _> =
-            names_in(&twins).into_iter().flatten().filter_map(by_hash).collect();
-        let link = |&(ref path, entry): &(SharePath, FileEntry)| {
-            let object = deep::look(&self.object(entry.hash)).ok().map(|it| it.ino());
-            // An earlier take of the same size is not worth hashing. Some disks round times.
-            let is_near = |time: i64| {
-                entry.attributes.modified.is_none_or(|it| it.parts().0.abs_diff(time) <= 2)
-            };
-            let may_be_it = |it: fs::Metadata| Some(it.ino()) != object && is_near(it.mtime());
-            let named =
-                Some(tree.join(path.as_str())).filter(|it| deep::look(it).is_ok_and(may_be_it));
-            let mut sources = named.iter().chain(twins.get(&entry.hash));
-            let source = sources.find(|it| self.has_bytes(it, entry))?;
-            let (draft, place) = (self.own.store.join(DRAFT), self.make_way(entry.hash).ok()?);
-            let linked = copying::put(&draft, &place, |draft| deep::link(source, draft));
-            linked.or_else(|_| deep::rename(source, &place)).ok()
-        };
-        self.own.has_own_tree().unwrap_or(false) && lacking.iter().filter_map(link).count() > 0
+    pub fn has_bytes(&self, file: &Path, entry: FileEntry) -> bool {
+        copying::has_bytes(file, entry, self.gain)
     }
 
-    fn has_bytes(&self, file: &Path, entry: FileEntry) -> bool {
-        deep::look(file).is_ok_and(|it| it.is_file() && it.len() == entry.size)
-            && hash_of(file, self.gain).is_ok_and(|it| it == entry.hash)
-    }
-
-    fn object(&self, hash: Hash) -> PathBuf {
+    pub fn object(&self, hash: Hash) -> PathBuf {
         self.own.objects().join(object_path(hash).as_str())
     }
 
     /// The place of an object, with its folder made.
-    fn make_way(&self, hash: Hash) -> io::Result<PathBuf> {
+    pub fn make_way(&self, hash: Hash) -> io::Result<PathBuf> {
         let place = self.object(hash);
         fs::create_dir_all(place.with_file_name("")).map(|()| place)
     }

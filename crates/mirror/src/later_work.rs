@@ -5,11 +5,9 @@
 //! is deleted or replaced, it is set aside, unless the newest version has all of the later files.
 
 use std::collections::HashSet;
-use std::path::Path;
 
 use countdown_client::Client;
-use countdown_content::{Catalog, Library, LibraryError, OBJECTS, object_path};
-use countdown_host::deep;
+use countdown_content::{Catalog, Library, LibraryError};
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
@@ -18,8 +16,10 @@ use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 use futures::{StreamExt, stream};
 
+use crate::aside::name_objects;
 use crate::calls::serving;
 use crate::holding::LocalShare;
+use crate::names::stored_versions;
 use crate::records::UNLISTED;
 use crate::store::Store;
 use crate::{ShareRecords, blocking, local};
@@ -94,10 +94,10 @@ pub async fn ask_what_is_set_aside(
 
 /// This device's answer to that.
 pub(crate) async fn folders_set_aside(home: &Home, share: Name) -> Vec<String> {
-    let home = home.clone();
+    let (home, top) = (home.clone(), home.path().join(countdown_content::STORES));
     let mut folders = blocking(move || ShareRecords::new(&home).set_aside(&share)).await;
     folders.sort();
-    folders.iter().filter_map(|it| Some(it.file_name()?.to_str()?.into())).collect()
+    folders.iter().filter_map(|it| Some(it.strip_prefix(&top).ok()?.to_str()?.into())).collect()
 }
 
 /// Refuses while the ledger's newest version may be older than this mirror's.
@@ -120,14 +120,10 @@ pub(crate) async fn require_not_ahead(
     if is_known || is_confirmed(client.share(share.clone()).await?) {
         return Ok(());
     }
-    let way_out = match Store(home).adopted(share)? {
-        // It keeps no tree.
-        Some(_) => "and it then sets aside what it has fetched".into(),
-        None => format!("or a copy of `mirrors/{share}/newest` from its home with --allow-revert"),
-    };
     Err(Refusal::Unavailable(format!(
         "it holds a version that the restored group does not know, which may be later work; \
-         share the latest files again, {way_out}"
+         share the latest files again, or with --allow-revert what `countdown mirror export {share} \
+         DEST` writes on that mirror"
     )))
 }
 
@@ -146,7 +142,7 @@ pub(crate) async fn require_unshared_since_restore(
     )))
 }
 
-/// Call it before changing the tree. This mirror must have all of the ledger's newest version.
+/// Call it once this mirror has all of the ledger's newest version.
 pub(crate) fn keep_later_work(
     share: &LocalShare,
     appointment: &Appointment,
@@ -162,7 +158,7 @@ pub(crate) fn set_later_work_aside(share: &LocalShare) -> Result<(), Refusal> {
 }
 
 fn set_aside_unless(
-    LocalShare { home, library, name: share, .. }: &LocalShare,
+    LocalShare { home, name: share, .. }: &LocalShare,
     are_safe: impl FnOnce(&[Hash]) -> bool,
 ) -> Result<(), Refusal> {
     let records = ShareRecords::new(home);
@@ -175,30 +171,14 @@ fn set_aside_unless(
     }
     if own.has_files().map_err(local)? && !are_safe(&unknown) {
         let aside = Store(home).link_aside(share, latest).map_err(local)?;
-        name_objects(
-            &aside,
-            unknown.iter().filter_map(|it| Some((*it, library.unbound_catalog(share, *it).ok()?))),
-        );
+        let mut versions = stored_versions(home, share)?;
+        versions.retain(|it| it.is_only_in_store || unknown.contains(&it.root));
+        versions.sort_by_key(|it| unknown.iter().position(|root| *root == it.root));
+        name_objects(&aside, &versions);
         let aside = aside.display();
         tracing::warn!(%share, "files that the restored group does not know are kept in {aside}");
     }
     records.clear_unknown_versions(share, &unknown)
-}
-
-/// A person can do little with a hash. So each object in the store `aside` also gets its path in the
-/// first of the `versions` that has it, in a folder named after that version, where the disk allows.
-fn name_objects(aside: &Path, versions: impl Iterator<Item = (Hash, Catalog)>) {
-    let mut named = HashSet::new();
-    for (root, version) in versions.take(MOST_COMPARED) {
-        for (path, kind) in version.entries(&Scope::everything()).unwrap_or_default() {
-            let Some(file) = kind.file().filter(|it| named.insert(it.hash)) else { continue };
-            let object = aside.join(OBJECTS).join(object_path(file.hash).as_str());
-            let place = aside.join(root.to_string()).join(path.as_str());
-            if object.exists() && deep::make_folders(&place.with_file_name("")).is_ok() {
-                deep::link(&object, &place).ok();
-            }
-        }
-    }
 }
 
 /// Whether the appointed part of the newest version has the bytes of every file in the versions

@@ -6,21 +6,24 @@
 //! that needs the copies calls [`wait_for_copies`] or [`wait_for_files`], which watch those reports.
 
 mod allowance;
+mod aside;
 mod attempt;
 mod awaited;
 mod calls;
 mod claims;
 mod copying;
 mod disks;
+mod export;
 mod first_home;
-mod further_copies;
 mod gc;
 mod holding;
-mod label;
 mod last_work;
 mod later_work;
+mod laying_out;
 mod manifests;
+mod names;
 mod offers;
+mod old_tree;
 mod own_names;
 mod permits;
 mod plan;
@@ -31,7 +34,6 @@ mod store;
 #[cfg(test)]
 mod stories;
 mod tended;
-mod tree;
 mod turns;
 mod twice;
 mod unasked;
@@ -46,6 +48,7 @@ use std::sync::Arc;
 use countdown_model::Refusal;
 
 pub use claims::check_former_copy;
+pub use export::{Export, Exported, Lost};
 pub use gc::{Freed, forget, hold_off_pruning, prune};
 pub use last_work::{LastPublished, ask_for_last_work};
 pub use later_work::{

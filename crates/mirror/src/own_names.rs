@@ -3,10 +3,11 @@
 //!
 //! ```text
 //! countdown-objects/ab/HASH                the files that it has fetched, each once
-//! .countdown-store/                        shows the names of a tree to be the mirror's
+//! .countdown-store/manifests/, number      see `names.rs`
 //! .countdown-store/ROOT                    an empty file for each version that the store has had files for
 //! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is
 //! .countdown-store/home                    see `first_home.rs`
+//! .countdown-store/no-tree                 a `newest` in the store is the user's. See `old_tree.rs`
 //! ROOT/                                    from release 0.5: what was fetched for that version
 //! ```
 
@@ -16,26 +17,22 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use countdown_content::{Library, LibraryError, OBJECTS, STORES, STORES_MARK};
 use countdown_host::{deep, durable};
 use countdown_model::{GroupId, Hash, Name};
 use countdown_wire::Home;
 
+use crate::copying::DRAFT;
 use crate::disks::is_mount_point;
 use crate::first_home::FirstHome;
-use crate::label::Label;
+use crate::old_tree::{self, NOTE, TREE, is_of_tree, label};
 
-pub(crate) const TREE: &str = "newest";
-pub(crate) const TWINS: &str = "twins";
-/// The name under which a file or link is made, before it is renamed into the tree.
-pub(crate) const DRAFT: &str = ".countdown-draft";
-/// The same in releases before 0.5.
+/// A draft's name in releases before 0.5.
 const OLD_DRAFT: &str = "draft";
 const MARKS: &str = ".countdown-store";
 const KEEPER: &str = "of-";
-const SET_ASIDE: &str = " set aside ";
+const NO_TREE: &str = "no-tree";
 /// How the names of the folders begin that say which group a store was compared with.
 pub(crate) const KNOWN_TO: &str = "known to ";
 
@@ -58,7 +55,7 @@ impl OwnNames {
         Self { home: home.clone(), share: share.clone(), place, store, unmarked: OnceCell::new() }
     }
 
-    /// The entries of the store that this device has made, but for its marks.
+    /// The entries of the store that this device has made, but for its marks and its note.
     pub fn list(&self) -> io::Result<Vec<PathBuf>> {
         if self.other_keeper()?.is_some() {
             return Ok(Vec::new());
@@ -67,7 +64,8 @@ impl OwnNames {
         let has_tree = self.has_own_tree()?;
         let is_own = |name: &String| match name.parse::<Hash>() {
             Ok(root) => marked.contains(&root) || unmarked.contains(&root),
-            Err(_) => name == OBJECTS || is_known_to(name) || (has_tree && is_of_tree(name)),
+            Err(_) if is_of_tree(name) => has_tree,
+            Err(_) => name == OBJECTS || is_known_to(name) || is_draft(name, DRAFT),
         };
         Ok(names_in(&self.store)?
             .into_iter()
@@ -76,18 +74,21 @@ impl OwnNames {
             .collect())
     }
 
-    /// [`deep::walk`] through [`Self::list`], but for the [`Label`], which is no content.
+    /// [`deep::walk`] through [`Self::list`], but for an old tree's label, which is no content.
     pub fn walk(
         &self,
         mut visit: impl FnMut(&Path, &Metadata) -> io::Result<bool>,
     ) -> io::Result<()> {
-        let is_label =
-            |it: &PathBuf| it.file_name().and_then(|it| Label::named(it.to_str()?)).is_some();
+        let is_label = |it: &PathBuf| it.file_name().and_then(|it| label(it.to_str()?)).is_some();
         let own =
             HashSet::<PathBuf>::from_iter(self.list()?.into_iter().filter(|it| !is_label(it)));
         deep::walk(&self.store, |path, found| {
             Ok((path.parent() != Some(&self.store) || own.contains(path)) && visit(path, found)?)
         })
+    }
+
+    pub fn marks(&self) -> PathBuf {
+        self.store.join(MARKS)
     }
 
     pub fn objects(&self) -> PathBuf {
@@ -157,21 +158,24 @@ impl OwnNames {
     }
 
     /// Call it before making or changing anything in the store for the version `root`.
-    /// Refuses if that is another device's, or if a tree would replace the user's files.
+    /// Refuses if that is another device's.
     pub fn claim(&self, root: Hash) -> io::Result<()> {
         let (folder, marks) = (self.store.join(root.to_string()), self.store.join(MARKS));
         self.require_no_other_keeper()?;
         if !marks.exists() {
             fs::create_dir_all(&self.store)?;
             // Only a mirror of this share names a folder so.
-            if !folder.is_dir() && !self.has_own_tree()? {
-                self.make_way_for_tree()?;
+            let has_tree =
+                self.store.join(TREE).exists() && (folder.is_dir() || self.has_own_tree()?);
+            if !has_tree {
+                old_tree::set_aside_if_alone(&self.store, is_known_to)?;
+            }
+            // A full disk gets the marks later.
+            if self.write_marks().is_ok() && !has_tree {
+                self.mark_as_treeless();
             }
         }
-        // A full disk gets the marks later.
-        if !marks.exists() {
-            self.write_marks().ok();
-        }
+        old_tree::leave_note(&self.store);
         File::create_new(marks.join(root.to_string())).ok();
         File::create_new(self.place.with_file_name(STORES_MARK)).ok();
         if self.own_keeper().and_then(File::create).is_ok() {
@@ -223,6 +227,7 @@ impl OwnNames {
             tracing::warn!("leaves `{}`, which it is not known to have made", folder.display());
         }
         if staying.is_none() && own.is_empty() {
+            fs::remove_file(self.store.join(NOTE)).ok();
             fs::remove_dir_all(marks).ok();
             // A link's target is its user's.
             fs::remove_dir(&self.place).ok();
@@ -247,29 +252,20 @@ impl OwnNames {
         if unmarked.is_empty() { Ok(()) } else { durable::sync_path(&marks) }
     }
 
-    /// Release 0.4 could prune a store down to its tree, which nothing then tells from a user's folder.
-    /// So a tree with nothing beside it is renamed, and any other is refused.
-    fn make_way_for_tree(&self) -> io::Result<()> {
-        let names = names_in(&self.store)?;
-        let is_old = |name: &String| {
-            let stem = name.split_once(SET_ASIDE).map_or(&**name, |(stem, _)| stem);
-            [TREE, TWINS].contains(&stem) || is_known_to(name)
-        };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        for name in names.iter().filter(|it| is_of_tree(it)) {
-            let place = self.store.join(name);
-            let why = format!("`{}` is not known to be this mirror's", place.display());
-            if !names.iter().all(is_old) {
-                return Err(io::Error::other(format!("{why}; move it away")));
-            }
-            let aside = format!("{name}{SET_ASIDE}{now}");
-            fs::rename(place, self.store.join(&aside))?;
-            tracing::warn!("{why}, and is now `{aside}`; delete that if it is an old copy");
-        }
-        Ok(())
+    pub fn has_old_tree(&self) -> io::Result<bool> {
+        Ok(self.list()?.iter().filter_map(|it| it.file_name()?.to_str()).any(is_of_tree))
     }
 
-    pub fn has_own_tree(&self) -> io::Result<bool> {
+    pub fn mark_as_treeless(&self) {
+        File::create(self.marks().join(NO_TREE)).ok();
+    }
+
+    /// Whether an earlier release of a mirror has made whatever has the names of a tree.
+    fn has_own_tree(&self) -> io::Result<bool> {
+        if self.marks().join(NO_TREE).exists() {
+            // That release may have run since.
+            return Ok(names_in(&self.store)?.iter().any(|it| label(it).is_some()));
+        }
         Ok([MARKS, OBJECTS].iter().any(|it| self.store.join(it).exists())
             || !self.unmarked()?.is_empty()
             || self.lies_in_a_home())
@@ -392,11 +388,6 @@ fn roots_in(folder: &Path) -> io::Result<HashSet<Hash>> {
 
 fn is_known_to(name: &str) -> bool {
     name.strip_prefix(KNOWN_TO).is_some_and(|group| group.parse::<GroupId>().is_ok())
-}
-
-/// Whether an update of the tree may make or delete the entry of a store with this name.
-fn is_of_tree(name: &str) -> bool {
-    [TREE, TWINS].contains(&name) || Label::named(name).is_some() || is_draft(name, DRAFT)
 }
 
 fn is_draft(name: &str, stem: &str) -> bool {

@@ -19,7 +19,8 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::holding::LocalShare;
-use crate::own_names::{KNOWN_TO, TREE, names_in};
+use crate::old_tree::{self, TREE};
+use crate::own_names::{KNOWN_TO, names_in};
 use crate::store::Store;
 use crate::twice::TITLES;
 use crate::{blocking, local, twice};
@@ -142,7 +143,32 @@ impl<'a> ShareRecords<'a> {
     pub fn set_aside(&self, name: &Name) -> Vec<PathBuf> {
         let (store, prefix) = (Store(self.0).share(name), format!("{name} set aside "));
         let names = names_in(&store.with_file_name("")).unwrap_or_default().into_iter();
-        names.filter(|it| it.starts_with(&prefix)).map(|it| store.with_file_name(it)).collect()
+        let stores = names.filter(|it| it.starts_with(&prefix)).map(|it| store.with_file_name(it));
+        let inside = names_in(&store).unwrap_or_default().into_iter();
+        let trees =
+            inside.filter(|it| it.starts_with(old_tree::SET_ASIDE)).map(|it| store.join(it));
+        stores.chain(trees).collect()
+    }
+
+    /// The shares that have a store, each with the number that it has or had. It waits for the disk.
+    pub(crate) fn with_stores(&self) -> Vec<(Name, ShareId)> {
+        let numbered = |name: Name| {
+            let record = self.load(&name).ok()??;
+            Some((name, record.id.or(record.lost.map(|it| it.id))?))
+        };
+        let all = self.shares().unwrap_or_default().into_iter();
+        all.filter(|it| Store(self.0).share(it).exists()).filter_map(numbered).collect()
+    }
+
+    /// What was served of a share that the group does not know, the newest first.
+    pub(crate) fn lost_versions(&self, name: &Name) -> Vec<Hash> {
+        self.load(name).ok().flatten().and_then(|it| Some(it.lost?.versions)).unwrap_or_default()
+    }
+
+    /// A group that knows the stored version `root`.
+    pub(crate) fn group_of(&self, name: &Name, root: Hash) -> Option<GroupId> {
+        let Record { group, id, unknown, .. } = self.load(name).ok()??;
+        (id.is_some() && !unknown.contains(&root) && !unknown.contains(&UNLISTED)).then_some(group)
     }
 
     /// The versions in this device's store that may be later work than its restored group knows of.
@@ -295,7 +321,9 @@ impl<'a> ShareRecords<'a> {
             let library = Library::open(library).ok()?;
             let mut versions = library.versions(id).ok()?;
             // Nothing else in the folder would ever be deleted or replaced.
-            if !store.join(TREE).exists() && !own.has_files().ok()? {
+            let is_filled =
+                store.join(TREE).exists() || (own.is_anothers() && own.objects().exists());
+            if !is_filled && !own.has_files().ok()? {
                 return Some(versions);
             }
             let share = LocalShare { home, library: library.into(), name, id };

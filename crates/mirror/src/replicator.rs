@@ -90,7 +90,7 @@ impl Replicator {
         if is_a_mirrors_own(&self.home, &folder) {
             return Err(Refusal::BadInput(format!(
                 "`{}` is among a mirror's own copies, which it changes and deletes; \
-                 adopt a copy made with `cp -al`, which takes no more disk",
+                 adopt a folder that `countdown mirror export` has written",
                 folder.display()
             )));
         }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::claims::check_as_publisher;
 use crate::holding::{Holding, LocalShare};
 use crate::turns::{CopyTurn, CopyTurns};
-use crate::{further_copies, local, nudge};
+use crate::{ShareRecords, blocking, local};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -25,13 +25,24 @@ const MIN_READ_BYTES: u64 = 64 << 10;
 const REST: Duration = Duration::from_secs(24 * 3600);
 
 /// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. The library
-/// counts a damaged object as a loss, and for a damaged file of the tree this asks for a verification.
+/// counts a damaged object as a loss.
 pub(crate) async fn run(
     (client, home, library): (&Client, &Home, &Arc<Library>),
     copying: &CopyTurns,
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {
+    // Also the stores of shares from which it was dismissed.
+    let own = home.clone();
+    for (name, id) in blocking(move || ShareRecords::new(&own).with_stores()).await {
+        let share = LocalShare { home: home.clone(), library: library.clone(), name, id };
+        let has_tree = |it: &Holding| it.own.has_old_tree().map_err(local);
+        if share.work(drop, has_tree).await == Ok(true) {
+            let turn = copying.of(id);
+            let _alone = turn.take().await;
+            share.work(drop, |it| Ok(it.migrate())).await.ok();
+        }
+    }
     while appointments.changed().await.is_ok() {
         pass_published((client, home, library), None, drop).await;
         let mut shares: Vec<_> = appointments.borrow().iter().map(|it| it.share_id).collect();
@@ -105,15 +116,9 @@ async fn pass(
                 it.lacking(claim.version.root, &of.scope, survey)?;
             }
         }
-        further_copies::rotten(it, root).map_err(local)
+        Ok(())
     };
-    if share.work(move |bytes| pace(bytes, newest.bytes), read_all).await?.is_empty() {
-        return Ok(());
-    }
-    client.verify_copy(appointment.share.clone(), appointment.peer.clone()).await?;
-    // Its next round makes up for a nudge that is lost.
-    nudge(client, appointment).await.ok();
-    Ok(())
+    share.work(move |bytes| pace(bytes, newest.bytes), read_all).await
 }
 
 /// Sleeps after a read of `bytes` in a share whose size is `of`.

@@ -5,13 +5,16 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use countdown_content::{Library, STORES, has_stores};
+use countdown_content::{Library, OBJECTS, STORES, has_stores};
 use countdown_host::{deep, durable};
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::aside::name_objects;
+use crate::names::stored_versions;
+use crate::old_tree::TREE;
 use crate::own_names::OwnNames;
 use crate::{disks, local, twice};
 
@@ -48,6 +51,11 @@ impl Store<'_> {
     /// The folder that holds all that was fetched of a share.
     pub fn share(&self, share: &Name) -> PathBuf {
         self.top().join(share.as_str())
+    }
+
+    /// The folders that may have objects of the share.
+    pub fn all_objects(&self, share: &Name) -> Vec<PathBuf> {
+        vec![self.share(share).join(OBJECTS)]
     }
 
     /// What this device has made in that folder.
@@ -113,6 +121,11 @@ impl Store<'_> {
             // No share's name has a space.
             let aside = top.join(format!("{share} set aside {}", now.as_millis()));
             tracing::warn!(%share, "has another owner now; its copy is in {}", aside.display());
+            let versions = stored_versions(self.0, share)?;
+            // First, as a kill in between would leave no names. An old tree has them already.
+            if !folder.join(TREE).exists() && folder.join(OBJECTS).exists() {
+                name_objects(&folder, &versions);
+            }
             fs::rename(folder, aside).map_err(local)?;
         }
         if top.exists() {

@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::plan::Failures;
-use crate::tree::Shown;
 
 /// An idle peer asks the grantors one question after this long, in case a nudge was lost. It is
 /// also the longest wait between two attempts at a copy that fails.
@@ -47,8 +46,8 @@ pub(crate) struct Tended {
 pub(crate) struct Memory {
     /// The folders that need no further look.
     pub survey: Arc<Mutex<Survey>>,
-    /// What the tree shows, if that is known.
-    pub tree: Option<Shown>,
+    /// Whether a loss was found since the newest version was last seen whole.
+    pub doubts_newest: bool,
     /// How many of the library's losses were dealt with.
     pub losses: u64,
     /// The versions whose records a read has found damaged.
@@ -119,7 +118,7 @@ impl Tended {
             memory.owes_check = true;
         }
         if is_asked || memory.owes_check {
-            (memory.survey, memory.tree) = Default::default();
+            memory.survey = Default::default();
         }
         memory.is_retry_due |= is_retry_due;
         (self.is_damaged, self.retry) = (false, None);

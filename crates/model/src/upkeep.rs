@@ -128,10 +128,10 @@ pub enum Check {
     /// version leaves such a copy.
     Held { root: Hash, scope: Scope },
     /// Every file lies outside what the peer has fetched as a mirror, and hashes rightly from the
-    /// disk. The answer marks its files. Ending the share leaves such a copy, unless one of them is
-    /// in a mirror's [`Self::Store`].
+    /// disk. Ending the share leaves such a copy. The answer has a mark if a program answers for some
+    /// file, as on sshfs. That may be reading the share, so the answer holds only with no live grant.
     Outside { root: Hash },
-    /// It asks for no copy. The answer marks the files that would go with the peer's store.
+    /// It asks for no copy, but whether the peer's store has any file.
     Store,
     /// Every file in `scope` that `except` does not cover could be served now, wherever it lies. Those
     /// that were touched since they were hashed are read. No deletion counts on this.
@@ -141,8 +141,6 @@ pub enum Check {
     Within { root: Hash, scope: Scope },
     /// It asks for no copy. The answer marks, by their paths, the files that fail [`Self::Readable`].
     Lacking { root: Hash, scope: Scope, except: Option<Scope> },
-    /// Like [`Self::Store`], for the store's other files, which also have names outside it.
-    Linked,
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
-use countdown_host::durable;
 use countdown_host::mounts::Fronts;
+use countdown_host::{deep, durable};
 use countdown_model::upkeep::{Check, FileMarks};
 use countdown_model::{Hash, Name, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use rustix::fs::FileType;
 use super::copy::FileCopy;
 use super::disk::Status;
 use super::layout::{TREES, has_stores};
+use super::marks::Ground;
 use super::rereading::{Pass, Rereader, THREADS};
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
@@ -105,10 +106,8 @@ impl Library {
     ) -> Option<FileMarks> {
         let goes_on = || progress().is_continue();
         let store = self.layout.share_dir(name).store();
-        let stored = || marks::of_store(&store, &progress).ok();
         let root = match check {
-            Check::Store => return Some(stored()?.sole),
-            Check::Linked => return Some(stored()?.linked),
+            Check::Store => return has_files(&store).then(FileMarks::new),
             Check::Within { root, scope } => {
                 let is_within = self.catalog(share, *root).and_then(|it| it.is_within(scope));
                 return is_within.ok()?.then(FileMarks::new);
@@ -152,13 +151,15 @@ impl Library {
                     let is_good = |it: &File| Status::of(it).is_ok_and(is_there) && is_synced(it);
                     let file =
                         copy.open(path).ok().filter(|it| plain.contain(path, copy) && is_good(it));
-                    let mark = file.as_ref().and_then(|it| marks::of_file(it, &fronts));
-                    marked.lock().extend(mark);
+                    let ground = file.map_or(Ground::View, |it| marks::ground_of(&it, &fronts));
+                    if ground == Ground::Program {
+                        marked.lock().insert(marks::of_path(&SharePath::root()));
+                    }
                     // It reads on after a failure, so that sharing again mends every file.
-                    if mark.is_some() && reader.passes(path, copy) != Ok(true) {
+                    if ground != Ground::View && reader.passes(path, copy) != Ok(true) {
                         has_failed.store(true, Relaxed);
                     }
-                    mark.is_some()
+                    ground != Ground::View
                 };
                 let reads_on = |_: &SharePath| {
                     has_failed.store(true, Relaxed);
@@ -166,12 +167,23 @@ impl Library {
                 };
                 self.has_all_but(version, (&Scope::everything(), None), is_outside, reads_on)
                     && !has_failed.load(Relaxed)
-                    && stored()?.sole.is_disjoint(&marked.lock())
                     && plain.known.lock().iter().flat_map(File::open).all(|it| is_synced(&it))
             }
         };
         (is_confirmed && goes_on()).then(|| marked.into_inner())
     }
+}
+
+/// Whether a `store` has more than its hidden marks and its note. One that cannot be read may.
+fn has_files(store: &Path) -> bool {
+    let mut has_files = false;
+    let walked = deep::walk(store, |path, found| {
+        let is_top = path.parent() == Some(store);
+        has_files |= found.is_file() && !is_top;
+        Ok(!has_files
+            && !(is_top && path.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.')))
+    });
+    has_files || walked.is_err()
 }
 
 /// The folders that lie in no store. Another device's may be in reach, and about to be emptied.

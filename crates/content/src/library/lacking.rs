@@ -74,6 +74,11 @@ impl Mirrored<'_> {
         Some((copy.place(&SharePath::root()), self.counts(&copy)))
     }
 
+    /// Whether that copy has the size and time that it had when it was hashed.
+    pub fn is_untouched(&self, entry: FileEntry) -> bool {
+        self.share_dir.inventory.get(entry).is_some_and(|it| it.is_untouched(&SharePath::root()))
+    }
+
     /// The files in `scope` of the version `root` that have no copy that counts, sorted. `None` if the
     /// version has no record, or a damaged one. A copy that is read and fails is served no longer.
     ///

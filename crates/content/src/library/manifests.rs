@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 
 use super::lacking::Mirrored;
 use super::stored_folder::{Address, Below, FolderWriter, Held};
@@ -40,6 +40,16 @@ impl Library {
             let is_unchanged = since.as_ref().is_some_and(|it| it.has_at(path, address));
             scope.reveals(path) && (!is_unchanged || on_the_way.contains(path.as_str()))
         })
+    }
+
+    /// Like [`Self::manifest_for`], for a version of `name` that need not be bound.
+    pub fn unbound_manifest(
+        &self,
+        name: &Name,
+        root: Hash,
+        scope: &Scope,
+    ) -> Result<Manifest, LibraryError> {
+        load_version(&self.unbound_catalog(name, root)?.0, |path, _| scope.reveals(path))
     }
 
     /// The folders of the share's newest version, so that a copy of another manifest can skip them.
@@ -115,6 +125,11 @@ impl Mirrored<'_> {
         }
         let version = self.library.bound_version(self.share, root)?;
         self.record(&load_version(&version, |_, address| address.may_have_copies())?)
+    }
+
+    /// Notes only that the mirror has once held some paths of the version `root`.
+    pub fn set_completed_in_part(&self, root: Hash) -> Result<(), LibraryError> {
+        self.share_dir.set_completed(root, false)
     }
 
     /// The version of the last [`Self::set_completed`].

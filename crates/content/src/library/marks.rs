@@ -1,21 +1,16 @@
 //! Knows a file again on another machine, or by another path.
 //!
-//! A mirror's tree may be exported or mounted elsewhere, and then looks like a copy. But no copy
+//! A shared folder may be exported or mounted elsewhere, and then looks like a copy. But no copy
 //! gets its original's status time, and a mount passes that on. See `journal/one-gate-for-deletion.md`.
 
-use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use countdown_host::mounts::Fronts;
 use countdown_model::SharePath;
-use countdown_model::upkeep::{FileMark, FileMarks};
-use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
-use rustix::io::Errno;
+use countdown_model::upkeep::FileMark;
+use rustix::fs::{FsWord, Mode, OFlags};
 
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 const OVERLAY_MAGIC: FsWord = 0x794c_7630;
@@ -52,57 +47,29 @@ fn as_shown(file: &File) -> Option<FileMark> {
     (!is_made_up).then(|| mark(&found))
 }
 
-/// The files of a store.
-#[derive(Default)]
-pub(super) struct Stored {
-    /// Those that would go with it, as they have no name outside it.
-    pub sole: FileMarks,
-    pub linked: FileMarks,
+/// What a file lies on.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ground {
+    Disk,
+    /// A program answers for it, which may be reading the share under a capability.
+    Program,
+    /// It keeps no file of its own.
+    View,
 }
 
-pub(super) fn of_store(store: &Path, progress: impl Fn() -> ControlFlow<()>) -> io::Result<Stored> {
-    let mut open = match File::open(store) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Stored::default()),
-        top => vec![Dir::new(top?)?],
+pub(super) fn ground_of(file: &File, fronts: &Fronts) -> Ground {
+    let real = behind(file, fronts);
+    let file = real.as_ref().unwrap_or(file);
+    let (Ok(found), Ok(disk)) = (rustix::fs::fstat(file), rustix::fs::fstatfs(file)) else {
+        return Ground::View;
     };
-    let (mut marks, mut names) = (Stored::default(), HashMap::new());
-    while let (depth, Some(folder)) = (open.len(), open.last_mut()) {
-        if progress().is_break() {
-            return Err(ErrorKind::Interrupted.into());
-        }
-        let Some(entry) = folder.next().transpose()? else {
-            open.pop();
-            continue;
-        };
-        let (at, name) = (folder.fd()?, entry.file_name());
-        let found = match rustix::fs::statat(at, name, rustix::fs::AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => continue,
-            found => found?,
-        };
-        match FileType::from_raw_mode(found.st_mode) {
-            FileType::Directory if name != c"." && name != c".." => {
-                let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                match rustix::fs::openat(at, name, flags, Mode::empty()) {
-                    // Such as `lost+found`. What cannot be read cannot be deleted either.
-                    Err(Errno::ACCESS) if depth == 1 => {}
-                    inner => open.push(Dir::new(inner?)?),
-                }
-            }
-            FileType::RegularFile => {
-                let seen = names.entry((found.st_dev, found.st_ino)).or_insert(0);
-                *seen += 1;
-                let mark = mark(&found);
-                if *seen >= found.st_nlink {
-                    marks.linked.remove(&mark);
-                    marks.sole.insert(mark);
-                } else {
-                    marks.linked.insert(mark);
-                }
-            }
-            _ => {}
-        }
+    match disk.f_type {
+        // Countdown's mount says that it has one block, and sshfs and the like pass that on.
+        FUSE_MAGIC if disk.f_blocks == 1 => Ground::View,
+        FUSE_MAGIC if rustix::fs::major(found.st_dev) == 0 => Ground::Program,
+        OVERLAY_MAGIC if as_shown(file).is_none() => Ground::View,
+        _ => Ground::Disk,
     }
-    Ok(marks)
 }
 
 /// The same on every device, whatever it has at that path.

@@ -33,7 +33,9 @@ impl Attempt<'_> {
             found = self.look(root, scope, reads).await?;
         }
         let (mut lacking, paths) = (found.ok_or_else(unreadable_record)?, scope.clone());
-        if is_newest && !self.work(move |it| it.take_as_newest(root, &paths)).await? {
+        let group = self.replicator.client.group().roster().group;
+        let number = (group, self.appointment.target.version_number);
+        if is_newest && !self.work(move |it| it.take_as_newest(root, number, &paths)).await? {
             lacking = self.look(root, scope, reads).await?.ok_or_else(unreadable_record)?;
         }
         if is_newest {

@@ -10,19 +10,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use countdown_content::{Adopted, Files, Pass, Progress, Survey, Whence};
+use countdown_content::{Adopted, Pass, Progress, Survey, Whence};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 
 use self::caps::HeldCap;
-use crate::allowance::Allowance;
 use crate::gc::{self, Freed, Freeing};
 use crate::holding::{Holding, LocalShare};
+use crate::names::Names;
 use crate::store::Store;
 use crate::tended::{Ended, Memory};
-use crate::{Replicator, ShareRecords, further_copies, later_work, local, tree};
+use crate::{Replicator, ShareRecords, later_work, local};
 
 pub(crate) struct Attempt<'a> {
     replicator: &'a Replicator,
@@ -150,7 +150,7 @@ impl<'a> Attempt<'a> {
         self.tend_earlier((copied.is_ok(), true), moved_on).await?;
         copied?;
         // An earlier version has shown a loss, which may be the newest's too.
-        if self.memory.lock().tree.is_none() {
+        if self.memory.lock().doubts_newest {
             self.copy_newest().await?;
         }
         self.replicator.stand_in.iter().for_each(|it| it.on_copied(*share_id));
@@ -166,18 +166,15 @@ impl<'a> Attempt<'a> {
         let damaged = self.work(|it| Ok(it.mirrored.take_notes()?)).await?;
         self.memory.lock().damaged_records.extend(damaged);
         self.heed_losses();
-        if owes_check && let Err(why) = self.finish_tree().await {
-            tracing::warn!(share = %self.share.name, "its tree mixes two versions: {why}");
-        }
         Ok(())
     }
 
-    /// A lost file may be in any version, and anywhere in the tree.
+    /// A lost file may be in any version.
     fn heed_losses(&self) {
         let (mut memory, losses) =
             (self.memory.lock(), self.share.library.losses(&self.share.name));
         if std::mem::replace(&mut memory.losses, losses) != losses {
-            (memory.owes_check, memory.tree) = (true, None);
+            (memory.owes_check, memory.doubts_newest) = (true, true);
         }
     }
 
@@ -195,6 +192,9 @@ impl<'a> Attempt<'a> {
         let Appointment { newest, scope, .. } = self.appointment.clone();
         // A copy that fails is tried every minute, and reading it may take hours.
         let reads = self.must_read() && self.memory.lock().owes_check;
+        if reads {
+            self.work(move |it| Ok(Names(&it.own).drop_if_damaged(newest.root))).await?;
+        }
         let mut copied = self.bring(newest, &scope, reads).await;
         if copied.is_ok() && self.must_read() {
             copied = self.bring_verified(newest, &scope).await;
@@ -204,25 +204,16 @@ impl<'a> Attempt<'a> {
         if let Ok(()) | Err(Refusal::Exhausted | Refusal::WindowHeld(_)) = copied {
             self.revoke(|_| true).await?;
         }
-        if copied.as_ref().is_err_and(holds_up_no_other_file)
-            && let Some(lacking) = self.gaps_in_tree().await?
-        {
-            self.show_in_tree(newest.root, lacking).await?;
-        }
         copied?;
-        let (appointment, reads) = (self.appointment.clone(), self.must_read());
+        let appointment = self.appointment.clone();
         self.work(move |it| {
             // A full disk gets it later.
             it.mirrored.set_completed(newest.root, &scope).ok();
             later_work::keep_later_work(it.share, &appointment)
         })
         .await?;
-        if reads {
-            self.memory.lock().tree = None;
-            self.work(move |it| further_copies::drop_rotten(it, newest.root).map_err(local))
-                .await?;
-        }
-        self.show_in_tree(newest.root, Files::new()).await
+        self.memory.lock().doubts_newest = false;
+        Ok(())
     }
 
     async fn prune(&self) -> Result<Freed, Refusal> {
@@ -230,8 +221,8 @@ impl<'a> Attempt<'a> {
         freeing.prune().await
     }
 
-    /// Finishes a prune though the newest version lacks files that nobody can give. The tree then keeps
-    /// files of earlier versions, so it is made anew, which takes leave to delete a last copy.
+    /// Finishes a prune though the newest version lacks files that nobody can give. Their earlier takes
+    /// then go, which takes leave to delete a last copy.
     async fn prune_beside_lost_files(&self) -> Result<(), Refusal> {
         let (permits, to) = (&self.replicator.permits, self.appointment);
         if !to.must_prune
@@ -240,22 +231,14 @@ impl<'a> Attempt<'a> {
         {
             return Ok(());
         }
-        let Some(lacking) = self.gaps_in_tree().await? else { return Ok(()) };
-        gc::require_all_gone(to, self.prune().await?)?;
-        self.memory.lock().tree = None;
-        self.work(|it| tree::delete(&it.own)).await?;
-        self.show_in_tree(to.newest.root, lacking).await?;
-        permits.note_pruned(to);
-        Ok(())
-    }
-
-    /// The files that the newest version lacks, if there are some and the tree may show the rest.
-    async fn gaps_in_tree(&self) -> Result<Option<Files>, Refusal> {
-        let Appointment { share, newest, scope, .. } = self.appointment;
-        if !ShareRecords::new(&self.share.home).unknown_versions(share)?.is_empty() {
-            return Ok(None);
+        let has_later_work =
+            !ShareRecords::new(&self.share.home).unknown_versions(&to.share)?.is_empty();
+        let lacking = self.survey(to.newest.root, &to.scope, false).await?;
+        if !has_later_work && lacking.is_some_and(|it| !it.is_empty()) {
+            gc::require_all_gone(to, self.prune().await?)?;
+            permits.note_pruned(to);
         }
-        Ok(self.survey(newest.root, scope, false).await?.filter(|it| !it.is_empty()))
+        Ok(())
     }
 
     /// False if nothing went.
@@ -281,36 +264,6 @@ impl<'a> Attempt<'a> {
             return Ok(None);
         }
         Freeing::new(client, &self.share, permits, self.appointment).await.map(Some)
-    }
-
-    /// Carries on with an update of the tree that was cut off, as the newest version may never be whole.
-    async fn finish_tree(&self) -> Result<(), Refusal> {
-        let Some(root) = self.work(|it| Ok(tree::unfinished(&it.own.store))).await? else {
-            return Ok(());
-        };
-        match self.survey(root, &self.appointment.scope, false).await? {
-            Some(lacking) if lacking.is_empty() => self.show_in_tree(root, lacking).await,
-            _ => Err(Refusal::Unavailable("it lacks a part of the later one".into())),
-        }
-    }
-
-    async fn show_in_tree(&self, root: Hash, lacking: Files) -> Result<(), Refusal> {
-        let Appointment { scope, newest, target, .. } = self.appointment.clone();
-        let lacking = Vec::from_iter(lacking.into_iter().map(|(path, _)| path));
-        // From here on the tree is no longer what it was.
-        let before = self.memory.lock().tree.take();
-        let group = self.replicator.client.group().roster().group;
-        let number = (newest.root == root).then_some(target.version_number);
-        let allowance = Allowance::new(&self.share.home, self.appointment);
-        let update = move |it: &Holding| {
-            let record = tree::record(&it.own.store, &it.share.name, group).of_version(number);
-            tree::update(it, before, (root, &scope, &lacking), (&allowance, &record))
-        };
-        // A failure may come from an object that has gone since the last look at it.
-        let shown =
-            self.work(update).await.inspect_err(|_| self.memory.lock().survey = Arc::default())?;
-        self.memory.lock().tree = Some(shown);
-        Ok(())
     }
 
     async fn work<T: Send + 'static>(

@@ -10,10 +10,9 @@ use countdown_model::upkeep::{Check, FileMarks, Leave};
 use countdown_model::{Refusal, Scope};
 
 use super::pruning::{Pruning, find_granted};
-use super::sweep::{Freed, Granted, give_up_tree};
+use super::sweep::{Freed, Granted};
 use crate::allowance::{Allowance, densest_by_hash, without_holes};
 use crate::holding::{Holding, LocalShare};
-use crate::label::Label;
 use crate::permits::Permits;
 use crate::store::Store;
 use crate::{local, while_awaited};
@@ -65,7 +64,7 @@ impl<'a> Freeing<'a> {
     }
 
     /// For a disk that has no room for both the newest version, whose `manifest` this is, and one that
-    /// was pruned, whose files the tree holds on to. False if nothing went.
+    /// was pruned. False if nothing went.
     ///
     /// A copy that nobody appointed need never become whole, so this finishes its prune.
     pub async fn make_room(&self, manifest: Manifest, is_stored: bool) -> Result<bool, Refusal> {
@@ -85,21 +84,15 @@ impl<'a> Freeing<'a> {
                 .work(drop, move |it| could_fit(it, &appointment, &files, is_stored))
                 .await?
         {
-            tracing::warn!(%share, "keeps its tree, as the newest version would not fit without it");
+            tracing::warn!(%share, "keeps its copy, as the newest version would not fit without it");
             return Ok(false);
         }
         let coming = (!is_stored && leave != Leave::None).then_some(coming);
-        let (freed, root) = (self.prune_with(leave, coming).await?, newest.root);
-        if freed.has_deleted
-            || self.share.work(drop, move |it| give_up_tree(it, root, leave)).await?
-        {
-            return Ok(true);
-        }
-        let has_tree = |it: &Holding| Ok(Label::of(&it.own.store).is_some());
-        if !is_deliberate && !freed.has_withheld && !self.share.work(drop, has_tree).await? {
+        let freed = self.prune_with(leave, coming).await?;
+        if !freed.has_deleted && !is_deliberate && !freed.has_withheld {
             self.permits.note_pruned(self.appointment);
         }
-        Ok(false)
+        Ok(freed.has_deleted)
     }
 
     /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on
@@ -111,11 +104,8 @@ impl<'a> Freeing<'a> {
             true => (Check::Outside { root }, Leave::Outside(root)),
             false => (Check::Held { root, scope: Scope::everything() }, Leave::Elsewhere(root)),
         };
-        let at_publisher = match self.client.check_copy(publisher.as_ref(), share, check).await {
-            Ok(Some(_)) if !ended => true,
-            Ok(Some(copy)) => self.own(Check::Store).await.is_some_and(|it| it.is_disjoint(&copy)),
-            _ => false,
-        };
+        let at_publisher = self.client.check_copy(publisher.as_ref(), share, check).await;
+        let at_publisher = matches!(at_publisher, Ok(Some(_)));
         let is_found =
             at_publisher || (*ended && self.own(Check::Outside { root }).await.is_some());
         if is_found { leave } else { Leave::None }

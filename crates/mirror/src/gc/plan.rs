@@ -28,7 +28,7 @@ pub(super) struct Facts<'a> {
 #[derive(Debug, PartialEq)]
 pub(super) enum Deletion {
     Withheld,
-    /// The store, with its tree, and then every version.
+    /// The store, and then every version.
     Everything,
     /// These versions, and then the files that [`Marks::fate`] allows.
     Versions(Vec<Hash>),

@@ -69,9 +69,8 @@ impl Pruning<'_> {
         let kept = Vec::from_iter(versions.iter().map(|version| version.root));
         let (view, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
         let leave = leave.as_of(&kept, view.newest.root);
-        let published = Some(view.newest.root).filter(|_| view.publisher == myself.name);
         let is_awaited = kept.is_empty()
-            && published.is_some()
+            && view.publisher == myself.name
             && !client.mirrors(name.clone()).await?.is_empty();
         let claims = match kept.is_empty() || !Store(home).share(name).exists() {
             true => Vec::new(),
@@ -98,7 +97,7 @@ impl Pruning<'_> {
             let mut roots = library.versions(*id)?;
             let offered = offered().filter(|_| !kept.is_empty() && coming.is_none());
             roots.retain(|root| !staying.contains(root) && Some(*root) != offered);
-            Wants { scope, kept, claims, coming, granted, published }.delete(&share, &roots, leave)
+            Wants { scope, kept, claims, coming, granted }.delete(&share, &roots, leave)
         })
         .await
     }

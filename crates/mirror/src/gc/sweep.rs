@@ -17,10 +17,10 @@ use countdown_wire::Home;
 use super::plan::{self, Deletion, Facts, Fate, Marks};
 use crate::copying::hash_of;
 use crate::holding::{Holding, LocalShare};
-use crate::label::Label;
 use crate::later_work::set_later_work_aside;
+use crate::local;
+use crate::names::Names;
 use crate::store::Store;
-use crate::{local, tree};
 
 /// What came of a deletion.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,8 +47,6 @@ pub(super) struct Wants {
     /// The files of the newest version, if the disk has no room even for its record.
     pub coming: Option<Hashes>,
     pub granted: Granted,
-    /// The newest version, if this device has published it, and so no longer tends its tree.
-    pub published: Option<Hash>,
 }
 
 /// The granted versions of which the library has no record.
@@ -64,7 +62,7 @@ pub(super) struct Granted {
 ///
 /// It is for owners and mirrors alike, and never touches a shared or adopted folder. It is safe to
 /// kill and to repeat, also beside `share` and `serve`. The caller decides that no capability names
-/// the versions; [`Library::versions`] lists them. With the last, a mirror's tree goes too.
+/// the versions; [`Library::versions`] lists them.
 pub fn forget(
     home: &Home,
     library: Arc<Library>,
@@ -74,8 +72,8 @@ pub fn forget(
     leave: Leave,
 ) -> Result<Freed, Refusal> {
     let share = LocalShare { home: home.clone(), library, name: name.clone(), id };
-    let (kept, claims, coming, granted, published) = Default::default();
-    Wants { scope, kept, claims, coming, granted, published }.delete(&share, roots, leave)
+    let (kept, claims, coming, granted) = Default::default();
+    Wants { scope, kept, claims, coming, granted }.delete(&share, roots, leave)
 }
 
 impl Wants {
@@ -91,6 +89,10 @@ impl Wants {
         set_later_work_aside(share)?;
         let holding = &share.open(&|_| ControlFlow::Continue(()))?;
         holding.own.mark().map_err(local)?;
+        // It may have files that nothing else has, and holds on to those of the objects.
+        if holding.own.has_old_tree().map_err(local)? {
+            holding.migrate();
+        }
         let mut freed = Freed::default();
         let roots = match self.decide(holding, unwanted, leave)? {
             Deletion::Withheld => {
@@ -108,9 +110,10 @@ impl Wants {
             Deletion::Versions(roots) => roots,
         };
         holding.migrate();
-        if let Some(newest) = self.published {
-            give_up_tree(holding, newest, leave)?;
-        }
+        // First, or an export could take the home for older than the store.
+        let (recorded, going) = (library.versions(*id)?, HashSet::<_>::from_iter(&roots));
+        let known = HashSet::<_>::from_iter(recorded.iter().chain(&self.kept));
+        Names(&holding.own).forget(name, |root| going.contains(root) || !known.contains(root));
         // Only a disk that is too full for the migration still has such folders.
         let has_old_folders = !holding.own.old_folders().map_err(local)?.is_empty();
         let old = has_old_folders.then(|| holding.mirrored.old_files()).transpose()?;
@@ -145,11 +148,10 @@ impl Wants {
         let is_forgotten = |root: &Hash| {
             !recorded.contains(root) && leave != Leave::Elsewhere(*root) && own.has_version(*root)
         };
-        let shown = Label::of(&own.store).and_then(Label::shown);
         let facts = Facts {
             versions,
             unwanted,
-            completed: mirrored.completed().or(shown),
+            completed: mirrored.completed(),
             has_files: own.has_files().map_err(local)?,
             has_unknown_version: !self.granted.missing_manifests.is_empty()
                 || self.kept.iter().any(is_forgotten),
@@ -229,12 +231,6 @@ impl Wants {
         }
         Ok(Marks { needed, named: [named, &self.granted.files], elsewhere, leave })
     }
-}
-
-/// Deletes a mirror's tree, which may be its only whole version, to make room for the version
-/// `newest`. False if there was none, or `leave` does not allow it.
-pub(super) fn give_up_tree(holding: &Holding, newest: Hash, leave: Leave) -> Result<bool, Refusal> {
-    Ok([Leave::LastCopy, Leave::Elsewhere(newest)].contains(&leave) && tree::delete(&holding.own)?)
 }
 
 /// Goes through this device's entries of the store that it `enters`, and deletes the files that

@@ -4,7 +4,6 @@ mod confirmations;
 mod deletions;
 mod migration;
 mod objects;
-mod trees;
 
 use std::collections::BTreeSet;
 use std::fs;

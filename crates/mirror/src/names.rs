@@ -1,0 +1,141 @@
+//! What a store's objects are called. The home's library has the manifests that are served. The store has
+//! its own, in a second library among its marks, so that its disk is of use without the home.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use countdown_content::{Catalog, Library, LibraryError, Manifest};
+use countdown_model::{GroupId, Hash, Name, Refusal, Scope, ShareId};
+use countdown_wire::Home;
+
+use crate::ShareRecords;
+use crate::holding::LocalShare;
+use crate::own_names::OwnNames;
+use crate::store::Store;
+
+/// The folder of that library.
+const MANIFESTS: &str = "manifests";
+/// A file with `GROUP NUMBER ROOT` of the newest version.
+const NUMBER: &str = "number";
+/// A store has only one share.
+const ID: ShareId = 0;
+
+/// The manifests in a store. All methods wait for the disk.
+pub(crate) struct Names<'a>(pub &'a OwnNames);
+
+/// A version of which a device has the manifest.
+#[derive(Clone)]
+pub(crate) struct Stored {
+    pub root: Hash,
+    /// Whether only the store has it, as when the home is new or from a backup.
+    pub is_only_in_store: bool,
+    library: Arc<Library>,
+    share: Name,
+}
+
+impl Stored {
+    pub fn catalog(&self) -> Result<Catalog, LibraryError> {
+        self.library.unbound_catalog(&self.share, self.root)
+    }
+
+    pub fn manifest(&self, scope: &Scope) -> Result<Manifest, LibraryError> {
+        self.library.unbound_manifest(&self.share, self.root, scope)
+    }
+}
+
+/// The versions of `share` that this device has, the newest first. It asks no other device.
+pub(crate) fn stored_versions(home: &Home, share: &Name) -> Result<Vec<Stored>, Refusal> {
+    let (library, mut roots) = (Arc::new(Library::open(home.library_dir())?), Vec::new());
+    for id in library.shares_bound_to(share)? {
+        roots.extend(library.versions(id)?);
+    }
+    if roots.is_empty() {
+        roots = ShareRecords::new(home).lost_versions(share);
+    }
+    let stored = |library: &Arc<Library>, root, is_only_in_store| Stored {
+        root,
+        is_only_in_store,
+        library: library.clone(),
+        share: share.clone(),
+    };
+    let mut all = Vec::from_iter(roots.iter().map(|root| stored(&library, *root, false)));
+    if let Some(second) = Names(&Store(home).own_names(share)).library().map(Arc::new) {
+        let its = second.versions(ID).unwrap_or_default();
+        // The store's newest follows the home's, so a home that does not know it is the older.
+        let place = if its.first().is_some_and(|it| roots.contains(it)) { all.len() } else { 0 };
+        all.retain(|it| !its.contains(&it.root) || it.catalog().is_ok());
+        let lacks = |root: &&Hash| all.iter().all(|it| it.root != **root);
+        let more = Vec::from_iter(its.iter().filter(lacks).map(|it| stored(&second, *it, true)));
+        let place = place.min(all.len());
+        all.splice(place..place, more);
+    }
+    Ok(all)
+}
+
+impl Names<'_> {
+    /// Makes `root`, which the home's library has, the store's newest version. It costs what has changed.
+    /// The mirror needs none of this to serve, so a full disk only puts it off.
+    pub fn add(&self, share: &LocalShare, root: Hash) {
+        if !self.0.marks().exists() || self.0.is_anothers() {
+            return;
+        }
+        if let Err(why) = self.copy(share, root, true).or_else(|_| self.copy(share, root, false)) {
+            tracing::warn!(share = %share.name, "cannot keep the manifest in its store: {why}");
+        }
+    }
+
+    fn copy(&self, share: &LocalShare, root: Hash, reuses: bool) -> Result<(), LibraryError> {
+        let (second, all) = (Library::open(self.folder())?, Scope::everything());
+        let mirrored = second.mirrored(&share.name, ID, Vec::new())?;
+        if second.catalog(ID, root).is_err() {
+            let newest = second.newest(ID).ok().flatten().filter(|_| reuses);
+            let since = newest.map(|it| (it.root, &[][..]));
+            mirrored.record(&share.library.manifest_for(share.id, root, &all, since)?)?;
+        }
+        mirrored.set_newest(root)
+    }
+
+    /// Deletes them all if the manifest of `root` is damaged, so that [`Self::add`] begins anew.
+    pub fn drop_if_damaged(&self, root: Hash) {
+        let is_damaged =
+            |it: Library| it.catalog(ID, root).is_ok() && it.manifest(ID, root).is_err();
+        if !self.0.is_anothers() && self.library().is_some_and(is_damaged) {
+            fs::remove_dir_all(self.folder()).ok();
+        }
+    }
+
+    /// Deletes those of the versions that `is_gone`. If damage is in the way, all go.
+    pub fn forget(&self, share: &Name, is_gone: impl Fn(&Hash) -> bool) {
+        let Some(second) = self.library().filter(|_| !self.0.is_anothers()) else { return };
+        let gone = Vec::from_iter(second.versions(ID).into_iter().flatten().filter(is_gone));
+        if !gone.is_empty() && second.forget(share, ID, &gone, |_| Ok(())).is_err() {
+            fs::remove_dir_all(self.folder()).ok();
+        }
+    }
+
+    pub fn bytes(&self, share: &Name) -> u64 {
+        self.library().map_or(0, |it| it.record_bytes(share))
+    }
+
+    /// The record of an export needs the number, which no manifest has.
+    pub fn set_number(&self, root: Hash, (group, number): (GroupId, u64)) {
+        if self.number(root) != Some((group, number)) && !self.0.is_anothers() {
+            fs::write(self.0.marks().join(NUMBER), format!("{group} {number} {root}")).ok();
+        }
+    }
+
+    pub fn number(&self, root: Hash) -> Option<(GroupId, u64)> {
+        let text = fs::read_to_string(self.0.marks().join(NUMBER)).ok()?;
+        let (group, number) = text.strip_suffix(&format!(" {root}"))?.split_once(' ')?;
+        group.parse().ok().zip(number.parse().ok())
+    }
+
+    fn library(&self) -> Option<Library> {
+        Library::open(Some(self.folder()).filter(|it| it.exists())?).ok()
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.0.marks().join(MANIFESTS)
+    }
+}
