@@ -315,9 +315,9 @@ def disk(bench):
     free_space("out")
     with bench.syncs_beside("frames: mirror add"):
         bench.run("admin", "mirror", "add", "reel", "--to", "peer-1", "--path", "frames")
-    run(
-        "diff", "-r", "-x", ".countdown", reel / "frames", "homes/peer-1/mirrors/reel/newest/frames"
-    )
+    bench.run("peer-1", "mirror", "export", "reel", "exported", "--path", "frames")
+    run("diff", "-r", "-x", ".countdown", reel / "frames", "exported/frames")
+    free_space("exported")
 
 
 def tools(bench):
@@ -377,7 +377,9 @@ def mirror(bench):
         folder = bench.input(name)
         bench.share(folder)
         bench.run("admin", "mirror", "add", name, "--to", "peer-1", label=f"{label}: mirror add")
-        run("diff", "-r", "-x", ".countdown", folder, f"homes/peer-1/mirrors/{name}/newest")
+        bench.run("peer-1", "mirror", "export", name, "exported")
+        run("diff", "-r", "-x", ".countdown", folder, "exported")
+        free_space("exported")
     bench.memory("mirror", "peer-1")
 
 

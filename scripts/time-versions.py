@@ -61,7 +61,6 @@ def main() -> None:
             began = time.monotonic()
             run("mirror add show --to peer-1")
             figures["mirror add, ms"].append((time.monotonic() - began) * 1000)
-            views["mirror"] = top / "peer-1/mirrors/show/newest"
         if args.mount or args.copy:
             cap = run("grant show --to agent-1 --reads 100m --follow")
         if args.mount:
@@ -96,6 +95,9 @@ def main() -> None:
                 return not waiting
 
             until(have_all)
+            if args.mirror:
+                until(lambda: json.loads(run("--json mirror list"))[0]["state"] == "complete")
+                figures["mirror has it, ms"].append((time.monotonic() - began) * 1000)
             figures["library, KB"].append((stored_bytes(top / "admin") - before) / 1000)
         if args.mirror:
             nodes = json.loads((top / "cluster.json").read_text())["nodes"]

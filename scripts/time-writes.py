@@ -51,7 +51,9 @@ class Studio:
 
     def check(self, local: Path, path: str) -> None:
         names = os.listdir(local)
-        for copy in [self.show, self.top / "homes/peer-1/mirrors/show/newest"]:
+        exported = Path(tempfile.mkdtemp(dir=self.top))
+        self.run(f"mirror export show {exported} --path {path}", "peer-1")
+        for copy in [self.show, exported]:
             same = filecmp.cmpfiles(local, copy / path, names, shallow=False)[0]
             assert len(same) == len(names), f"{copy / path} differs"
 

@@ -1,6 +1,6 @@
 # After a restore from a backup of release 0.6, a mirror keeps an unshared copy
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -16,7 +16,11 @@ That release's backup dropped the appointments of an ended share.
 
 ## Fix
 
-None. One was built and taken back.
+A peer [reports a store that the restored group has never used](../stores-outside-a-home.md#a-store-belongs-to-one-group-for-good). `unshare` names it and exits with 6, and deletes nothing on a guess. A peer that is off shows once it starts, in `mirror list SHARE` or a repeated `unshare`.
+
+## Tried before
+
+One was built and taken back.
 
 The backup's audit trail still has the rows of appointments. In the attempt, a restore from format 7 appointed again each mirror of an ended share that the trail showed appointed and not dismissed. It took 25 lines. The script then passed 3 of 3, and a dismissed mirror kept its copy.
 
@@ -27,8 +31,6 @@ Two neighbouring cases still kept the copy after an `unshare` that exited with 0
 
 Nothing was seen to become worse. It was taken back because it mends only a part, and lets a guess from the trail delete what may be a last copy. Having `unshare` ask every peer [failed too](restore-forgets-a-waiting-unshare.md).
 
-Make a new backup after the upgrade, or delete `HOME/mirrors/SHARE` on that peer.
-
 ## Test
 
-`scripts/known-bugs/operator/backup-of-0-6-forgets-a-waiting-unshare.py` is expected to fail, and did with release 0.6. It is skipped unless `OLD_PROGRAM` is set.
+`an_unshare_fails_while_a_store_from_before_the_restore_remains` in `tests/cli/restore/rehearsals.rs`.

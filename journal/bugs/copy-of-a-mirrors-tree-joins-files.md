@@ -1,6 +1,6 @@
 # `cp -a` of a mirror's tree makes equal files one
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,12 @@ The tree's names are hard links to the store, which has one file for each conten
 
 ## Fix
 
+[A mirror keeps no tree](../mirror-without-a-tree.md), and `mirror export` writes separate files. Programs that read `newest` must change.
+
+## Tried before
+
 A copy for each further name was built, and taken back. It passed this bug's script. But a mirror of 100 equal frames of 1 MiB grew from 2 MiB to 101. Such a share could fill its mirror, and a full mirror confirms nothing. `cp -r` and `get` make separate files.
 
 ## Test
 
-`scripts/known-bugs/assorted/copy-of-a-mirrors-tree-joins-files.py` is expected to fail.
+`equal_files_are_separate_in_an_export_that_needs_no_other_device` in `tests/cli/mirror_upkeep/exports.rs`.

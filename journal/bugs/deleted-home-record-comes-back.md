@@ -1,6 +1,6 @@
 # A store's record of its home comes back if it is deleted before the mirror starts
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/backups.md names that deletion as the one more step of such a restore, and 
 
 ## Fix
 
-None was built. The home's record of the share could say that the store has had a record. [The rule](../stores-outside-a-home.md) stays, since a rehearsal could delete the only copy of a version without it, and this refusal names its way out. The manual now has the step.
+[A store belongs to one group for good](../stores-outside-a-home.md#a-store-belongs-to-one-group-for-good), and no home is recorded. The old group's store must be deleted by hand.
 
 ## Test
 
-`scripts/known-bugs/operator/deleted-home-record-comes-back.py` is expected to fail.
+`a_store_of_release_0_6_stays_with_its_group` in `tests/cli/restore/rehearsals.rs`.

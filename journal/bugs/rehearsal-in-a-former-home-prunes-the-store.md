@@ -1,6 +1,6 @@
 # A rehearsal in the home that a move left behind prunes the real store
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -17,6 +17,10 @@ docs/backups.md says to rehearse in a copy of the home, and that the copy change
 `FirstHome::record` keeps the old home's record for as long as that home leads to the store. So the store passes to the rehearsal's group with the old home, though the new one has served since. journal/stores-outside-a-home.md does not list this case.
 
 ## Fix
+
+[A store belongs to one group for good](../stores-outside-a-home.md#a-store-belongs-to-one-group-for-good), and no home is recorded. The old group's store must be deleted by hand.
+
+## Tried before
 
 One was built and taken back. The store's record named the first home, and also the home that had served last. The store passed to a new group only if those two were in the same group, or the last was gone. That took about 20 lines. The script passed, as did the tests of rehearsals.
 
@@ -35,8 +39,6 @@ The new loss came from the record: it named only one home after 3 of 16 starts o
 
 The other refusal would stay. Those steps leave the same homes and store as the bug's, so a rule that goes by the store's record must refuse both or neither. It names a way out, so it may be the better side of that trade.
 
-Delete the home that a move has left.
-
 ## Test
 
-`scripts/known-bugs/operator/rehearsal-in-a-former-home-prunes-the-store.py` is expected to fail.
+`a_rehearsal_in_the_home_that_a_move_has_left_deletes_nothing` in `tests/cli/restore/rehearsals.rs`.

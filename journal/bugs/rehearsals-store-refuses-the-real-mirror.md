@@ -1,6 +1,6 @@
 # A store that a rehearsal made is in the real mirror's way
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ The copy may make a new store behind the link, which records the rehearsal's gro
 
 ## Fix
 
-None was built. The folder behind the link could record its home and group too, so that a copy makes no store there. [The rule](../stores-outside-a-home.md) stays, since a rehearsal could delete the only copy of a version without it, and this refusal names its way out. The manual now has the step.
+[A store belongs to one group for good](../stores-outside-a-home.md#a-store-belongs-to-one-group-for-good). The real group makes its own, and names the rehearsal's.
 
 ## Test
 
-`scripts/known-bugs/operator/rehearsals-store-refuses-the-real-mirror.py` is expected to fail.
+`a_store_that_a_rehearsal_has_made_first_is_not_in_the_real_mirrors_way` in `tests/cli/restore/rehearsals.rs`.

@@ -1,6 +1,6 @@
 # After a real restore, a dismissed mirror is refused its own linked store
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ Only `Holding::prepare` and the review of claims call `record_home`, and neither
 
 ## Fix
 
-None was built. `serve` could record its home in every store that it has a record of. [The rule](../stores-outside-a-home.md) stays, since a rehearsal could delete the only copy of a version without it, and this refusal names its way out. The manual now has the step.
+[A store belongs to one group for good](../stores-outside-a-home.md#a-store-belongs-to-one-group-for-good), and no home is recorded. The old group's store must be deleted by hand.
 
 ## Test
 
-`scripts/known-bugs/operator/restore-refuses-a-dismissed-mirrors-store.py` is expected to fail. If `RELEASE_0_6` names that program, it upgrades the home and does not move it.
+`a_dismissed_mirror_whose_home_was_put_back_uses_its_files_after_a_restore` in `tests/cli/restore/rehearsals.rs`.

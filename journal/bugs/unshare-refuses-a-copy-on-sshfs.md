@@ -1,6 +1,6 @@
 # `unshare` cannot tell a true copy on sshfs from a view of a mirror
 
-Area: pruning. State: open.
+Area: pruning. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,14 @@ A file is known again by its status time, which these mounts make up.
 
 ## Fix
 
-None. [Two mounts that were tried](unshare-refuses-plain-fuse-disk.md) gave the same answer to every question about a file, and the other ways are weighed there. Trusting sshfs would delete the last copy where it shows a mirror's tree. Trusting no FUSE mount would end the loss, but refuse every true copy on a network disk that is mounted so.
+[A mirror keeps no tree](../mirror-without-a-tree.md), so there is none to view, and a folder that hashes rightly counts whatever its times. On such a mount, `unshare --revoke` hashes it again after the revocation. A view that is built by hand from single objects would still count.
+
+## Tried before
+
+[Two mounts that were tried](unshare-refuses-plain-fuse-disk.md) gave the same answer to every question about a file, and the other ways are weighed there. Trusting sshfs would delete the last copy where it shows a mirror's tree. Trusting no FUSE mount would end the loss, but refuse every true copy on a network disk that is mounted so.
 
 A `bindfs` view with stale cached times was tried too, and `unshare` refused it as it should.
 
 ## Test
 
-`unshare-refuses-a-copy-on-sshfs.py` and `unshare-counts-a-view-with-other-times.py` in `scripts/known-bugs/operator` are expected to fail.
+`unshare_counts_a_true_copy_on_a_fuse_mount_once_no_grant_is_live` and `unshare_does_not_count_on_a_mount_of_the_share_that_is_seen_through_sshfs` in `tests/cli/pruning/last_copies.rs`.

@@ -217,7 +217,7 @@ class MirrorRound(Round):
         self.load.revoke()
         for words in [["prune", share, "--keep", "1"], ["unshare", share, "--revoke"]]:
             owner.call(*words)
-            newest = mirror.home.glob(f"mirrors/{share}/newest/*")
-            copies = [path.read_text() for path in newest if path.name != ".countdown"]
+            stored = mirror.home.glob(f"mirrors/{share}/countdown-objects/*/*")
+            copies = [path.read_text() for path in stored]
             found = copies[0].strip('"\n') if copies else None
             self.cluster.note("last_copy", command=words[0], published=text, read=found)

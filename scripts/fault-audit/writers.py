@@ -207,8 +207,10 @@ class Writers:
     def look_at_disks(self, path: str, are_mirrors_current: bool = False) -> None:
         self.look(RECEIVERS_FOLDER, self.top, path, time.monotonic_ns())
         for mirror in self.mirrors:
-            newest = mirror.home / "mirrors" / SHARE / "newest"
-            self.look(mirror.name, newest, path, time.monotonic_ns(), are_mirrors_current)
+            copy, start = self.cluster.folder / "exported", time.monotonic_ns()
+            shutil.rmtree(copy, ignore_errors=True)
+            mirror.call("mirror", "export", SHARE, copy, *["--path", path] * bool(path))
+            self.look(mirror.name, copy, path, start, are_mirrors_current)
 
     def look_at_version(self, path: str) -> bool:
         """Reads the newest version as any holder would."""

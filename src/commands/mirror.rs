@@ -1,5 +1,7 @@
 //! `mirror`: other peers that serve a share.
 
+mod export;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,8 +9,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_mirror::{
-    Awaited, Replicator, Wanted, nudge, unreached, verify_former_copy, wait_for_copies,
-    wait_for_files,
+    Awaited, Replicator, Wanted, describe_other_groups, nudge, require_second_copies, unreached,
+    verify_former_copy, wait_for_copies, wait_for_files,
 };
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
@@ -66,9 +68,15 @@ pub enum MirrorCommand {
         on: Vec<Name>,
     },
     /// On a peer: serve the files that FOLDER already has, rather than fetch them
-    Adopt { share: Name, folder: PathBuf },
+    Adopt {
+        share: Name,
+        folder: PathBuf,
+        /// FOLDER may be the very one that is shared. The peer then serves it, but is no second copy
+        #[arg(long)]
+        in_place: bool,
+    },
     /// On a full mirror: write its copy into DEST as ordinary files. No other device need be running
-    Export(super::export::Export),
+    Export(export::Export),
     /// On a peer: let owners appoint it. At first only administrators may
     Allow {
         #[command(flatten)]
@@ -93,7 +101,9 @@ impl MirrorCommand {
             Self::Remove { share, to } => remove(context, share, to.names()?).await,
             Self::List { share } => list(context, share).await,
             Self::Verify { share, on } => verify(context, share, on).await,
-            Self::Adopt { share, folder } => adopt(context, share, folder).await,
+            Self::Adopt { share, folder, in_place } => {
+                adopt(context, share, folder, in_place).await
+            }
             Self::Export(export) => export.run(context).await,
             Self::Allow { owners, bytes } => owners.set(Consent::Allowed { bytes }, context).await,
             Self::Deny(owners) => owners.set(Consent::Denied, context).await,
@@ -182,6 +192,14 @@ async fn add(
         checked => checked?,
     };
     appoint(context, &client, (&share, &peers), scope, wait).await?;
+    if wait {
+        for peer in require_second_copies(&client, &context.home, &share, &peers).await? {
+            context.out.note(format_args!(
+                "the publisher does not answer, so nothing shows that the folder which {peer} has adopted is \
+                 not the shared one"
+            ));
+        }
+    }
     let verb = if wait { "mirrors" } else { "will mirror" };
     let lines = peers.iter().map(|peer| format!("{peer} {verb} {share}"));
     context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
@@ -465,6 +483,20 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     }
     let publishers = Vec::from_iter(mirrors.extract_if(.., |it| it.is_publisher));
     note_unlisted_work(&client, &views, &mirrors, context.out).await?;
+    for ended in views.iter().filter(|it| it.ended) {
+        if client.origin(ended.id).await?.group == client.group().roster().group {
+            continue;
+        }
+        for (peer, folders) in countdown_mirror::find_other_groups(&client, &ended.name).await? {
+            if !mirrors
+                .iter()
+                .chain(&publishers)
+                .any(|it| (&it.peer, &it.share) == (&peer, &ended.name))
+            {
+                context.out.note(format_args!("{peer}: {}", describe_other_groups(&folders)));
+            }
+        }
+    }
     let restored =
         BTreeSet::from_iter(views.iter().filter(|it| !it.ancestors.is_empty()).map(|it| &it.name));
     stream::iter(publishers.iter().filter(|it| restored.contains(&it.share)))
@@ -509,9 +541,11 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
 /// A mirror that has published has no row, but may still have later work from before a restore.
 async fn note_set_aside(client: &Client, publisher: &Appointment, out: Output) {
     let Appointment { peer, share, endpoint: Some(at), .. } = publisher else { return };
-    for folder in
-        countdown_mirror::ask_what_is_set_aside(client, at, share).await.unwrap_or_default()
-    {
+    let kept = countdown_mirror::ask_what_is_set_aside(client, at, share).await.unwrap_or_default();
+    if !kept.of_other_groups.is_empty() {
+        out.note(format_args!("{peer}: {}", describe_other_groups(&kept.of_other_groups)));
+    }
+    for folder in kept.set_aside {
         let folder = countdown_model::escape(&folder);
         out.note(format_args!(
             "{peer} keeps files that the group does not know in `mirrors/{folder}`"
@@ -583,6 +617,9 @@ struct Row<'a> {
     /// The folders in its `HOME/mirrors` with files that a restored group does not know.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     set_aside: Vec<String>,
+    /// Those with the stores of other groups, as after a restore or a rehearsal.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    other_groups: Vec<String>,
     /// What an on-demand mirror says of its cache.
     #[serde(skip_serializing_if = "Option::is_none")]
     cache: Option<Held>,
@@ -622,6 +659,7 @@ impl<'a> Row<'a> {
             missing_bytes: missing.map(|missing| missing.bytes),
             reason: if serving { reason } else { Some(silence(&mirror.endpoint)) }.map(Into::into),
             set_aside: Vec::new(),
+            other_groups: Vec::new(),
             cache: None,
         }
     }
@@ -629,7 +667,9 @@ impl<'a> Row<'a> {
     async fn ask_what_is_set_aside(&mut self, client: &Client, mirror: &Appointment, out: Output) {
         let Some(endpoint) = mirror.endpoint.as_ref().filter(|_| self.serving) else { return };
         match countdown_mirror::ask_what_is_set_aside(client, endpoint, self.share).await {
-            Ok(folders) => self.set_aside = folders,
+            Ok(kept) => {
+                (self.set_aside, self.other_groups) = (kept.set_aside, kept.of_other_groups)
+            }
             Err(why) => out.note(format_args!(
                 "{} has not said whether it has set files of {} aside: {}",
                 self.peer,
@@ -660,6 +700,7 @@ impl<'a> Row<'a> {
             missing_bytes: None,
             reason: held.as_ref().err().map(reason),
             set_aside: Vec::new(),
+            other_groups: Vec::new(),
             cache: held.clone().ok(),
         }
     }
@@ -679,19 +720,23 @@ impl<'a> Row<'a> {
         let set_aside = self.set_aside.iter().map(|folder| {
             format!("files that the group does not know are in its `mirrors/{}`", escape(folder))
         });
-        let reason = Vec::from_iter(self.reason.iter().cloned().chain(set_aside)).join("; ");
+        // Only a whole copy shows that this group has all that it needs of those.
+        let names_others = matches!(self.state, State::Complete) && !self.other_groups.is_empty();
+        let others = names_others.then(|| describe_other_groups(&self.other_groups));
+        let reason =
+            Vec::from_iter(self.reason.iter().cloned().chain(set_aside).chain(others)).join("; ");
         vec![share, peer, brief(self.scope), word(self.state), behind, reason, holds, hits]
     }
 }
 
-async fn adopt(context: &Context, share: Name, folder: PathBuf) -> Result<()> {
+async fn adopt(context: &Context, share: Name, folder: PathBuf, is_in_place: bool) -> Result<()> {
     if !folder.is_dir() {
         bail!(Refusal::BadInput(format!("`{}` is not a folder", shown(&folder))));
     }
     let client = context.client()?;
     let replicator = Replicator::new(client, Arc::new(context.library()?), context.home.clone());
     let progress = hashing(context.out.progress("hashing"));
-    match replicator.adopt(&share, folder.canonicalize()?, progress).await? {
+    match replicator.adopt(&share, folder.canonicalize()?, is_in_place, progress).await? {
         Some(found) => {
             let (held, missing) = (counted(found.held, "file"), number(found.missing));
             context.out.result(&found, format_args!("{held} held; `serve` fetches {missing} more"))

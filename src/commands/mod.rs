@@ -7,7 +7,6 @@ mod batch;
 mod consent;
 mod demo;
 mod devices;
-mod export;
 mod gateway;
 mod get;
 mod grantor;

@@ -1,11 +1,13 @@
 //! `prune` and `unshare`: giving disk back, but never a share's last copy unasked.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::{Cleared, Client, Deletion};
 use countdown_mirror::{
-    ShareRecords, Wanted, ask_for_missing_manifests, fetched_folder, wait_for_copies,
+    ShareRecords, Wanted, ask_for_missing_manifests, ask_what_is_set_aside, describe_other_groups,
+    fetched_folder, find_other_groups, in_stores, other_groups_folders, wait_for_copies,
 };
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyState};
@@ -20,7 +22,7 @@ use super::revoke::describe;
 use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::shown;
-use crate::output::counted;
+use crate::output::{Output, counted};
 
 #[derive(clap::Args)]
 pub struct Prune {
@@ -74,6 +76,9 @@ impl Prune {
             return context.out.lines(&value, lines.chain([total]));
         }
         let freed = self.delete(context, &client, &share).await?.unless_withheld()?;
+        if !share.ancestors.is_empty() {
+            note_other_groups_copies(&client, &name, context.out).await;
+        }
         let kept = client.kept_versions(name.clone()).await?.len() as u64;
         let text = format!("pruned {name} to {}; {freed}", counted(kept, "version"));
         let value = json!({"share": name, "kept": kept, "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
@@ -161,6 +166,7 @@ impl Unshare {
         }
         on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
         let freed = free(context, &client, &name, cleared.leave()).await?.unless_withheld()?;
+        require_no_other_groups_copy(context, &client, &name).await?;
         let value = json!({
             "share": name,
             "revoked": receipt.revoked,
@@ -169,6 +175,42 @@ impl Unshare {
             "mirrors": freed.mirrors,
         });
         context.out.result(&value, format_args!("unshared {name}; {freed}"))
+    }
+}
+
+/// Such a copy holds on to the disk of the files that it has.
+async fn note_other_groups_copies(client: &Client, share: &Name, out: Output) {
+    let note = async |Appointment { peer, endpoint, .. }: Appointment| {
+        let kept = ask_what_is_set_aside(client, &endpoint?, share).await.ok()?;
+        if !kept.of_other_groups.is_empty() {
+            out.note(format_args!("{peer}: {}", describe_other_groups(&kept.of_other_groups)));
+        }
+        Some(())
+    };
+    let mirrors = client.mirrors(share.clone()).await.unwrap_or_default();
+    join_all(mirrors.into_iter().filter(Appointment::is_complete).map(note)).await;
+}
+
+/// The mirrors have answered for themselves. A restored group may not know all that were mirrors.
+async fn require_no_other_groups_copy(
+    context: &Context,
+    client: &Client,
+    name: &Name,
+) -> Result<()> {
+    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+    let mut found = BTreeMap::new();
+    if client.origin(share.id).await?.group != client.group().roster().group {
+        found.extend(find_other_groups(client, name).await?);
+    }
+    let own = other_groups_folders(&context.home, name);
+    if !own.is_empty() {
+        found.insert(myself.name, own.iter().map(|it| in_stores(&context.home, it)).collect());
+    }
+    let found =
+        found.iter().map(|(peer, it)| format!("`{peer}` says that {}", describe_other_groups(it)));
+    match Vec::from_iter(found).join("; ") {
+        found if found.is_empty() => Ok(()),
+        found => bail!(Refusal::Unavailable(format!("`{name}` is unshared, but {found}"))),
     }
 }
 

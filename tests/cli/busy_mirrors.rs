@@ -18,13 +18,13 @@ fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
     let versions = cluster.admin().json("versions reel");
     let [newest, first] = [0, 5].map(|at| versions[at]["version"].as_str().unwrap().to_owned());
     let store = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().flatten();
-    let own = [&format!("shows-{newest}"), "newest", "countdown-objects", ".countdown-store"];
+    let own = ["where-is-newest.txt", "countdown-objects", ".countdown-store"];
     let found = BTreeSet::from_iter(store.flat_map(|it| it.file_name().into_string()));
     assert_eq!(found, own.map(String::from).into());
     let marks = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel/.countdown-store")).unwrap();
     let names = marks.flatten().flat_map(|it| it.file_name().into_string());
     assert_eq!(
-        BTreeSet::from_iter(names.filter(|it| !it.starts_with("of-"))),
+        BTreeSet::from_iter(names.filter(|it| it.len() == newest.len())),
         [first, newest].into()
     );
 }
@@ -97,8 +97,11 @@ fn a_mirror_that_fell_behind_completes_versions_while_a_file_is_replaced_without
         cluster.restart("peer-1");
         for frame in ["1001", "1002", "1003"] {
             write(cluster.path("reel").join(frame), frame);
-            let copy = cluster.path("homes/peer-1/mirrors/reel/newest").join(frame);
-            eventually("a whole version has the frame", || copy.exists().then_some(()));
+            eventually("a whole version has the frame", || {
+                fs::remove_dir_all(cluster.path("whole")).ok();
+                let is_whole = cluster.device("peer-1").run("mirror export reel whole").code == 0;
+                (is_whole && cluster.path("whole").join(frame).exists()).then_some(())
+            });
         }
         is_done.store(true, Relaxed);
     });
@@ -161,7 +164,7 @@ fn complete_with_a_busy_file_of(size: usize) {
 
     cluster.restart("peer-1");
     admin.ok("mirror verify reel");
-    assert!(fs::read(cluster.path("homes/peer-1/mirrors/reel/newest/preview")).unwrap() == second);
+    assert!(fs::read(cluster.export("peer-1", "reel").join("preview")).unwrap() == second);
 }
 
 fn mirrored() -> Cluster {

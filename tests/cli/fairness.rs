@@ -36,11 +36,11 @@ fn a_peer_copies_only_for_an_owner_that_it_allows_and_only_up_to_the_size() {
     eventually("the mirror says why it does not copy", || {
         owner.ok("mirror list two").contains("mirror allow peer-1 --bytes").then_some(())
     });
-    assert!(!cluster.path("homes/nas/mirrors/two/newest/f").exists());
+    assert!(!cluster.export_what_is_there("nas", "two").join("f").exists());
 
     cluster.admin().ok("mirror allow peer-1 --bytes 2MiB --on nas");
     owner.ok("mirror add two --to nas");
-    assert!(cluster.path("homes/nas/mirrors/two/newest/f").exists());
+    assert!(cluster.export_what_is_there("nas", "two").join("f").exists());
     nas.ok("mirror deny peer-1");
     assert_eq!(owner.json("mirror list"), json!([]));
     owner.refused(4, "mirror add two --to nas");

@@ -190,15 +190,15 @@ fn a_draft_from_before_a_fix_does_not_replace_it_but_a_later_edit_does() {
     }
 }
 
-/// Its record does not mark what was fetched, like that of a `get` by release 0.6.
 #[test]
-fn a_draft_does_not_replace_a_fix_in_the_first_share_of_a_copy_of_a_mirrors_tree() {
+fn a_draft_does_not_replace_a_fix_in_the_first_share_of_a_mirrors_export() {
     let (cluster, _) = two_owners();
     let second = cluster.device("peer-1");
     shell(&cluster, "echo draft > draft; touch -d yesterday draft");
     publish(&cluster, "echo fixed > kept");
     cluster.admin().ok("mirror add reel --to peer-1");
-    shell(&cluster, "cp -a homes/peer-1/mirrors/reel/newest copy; cp -af draft copy/kept");
+    second.ok("mirror export reel copy");
+    shell(&cluster, "cp -af draft copy/kept");
     assert_conflict(&second, SHARE, "`kept`");
     write(cluster.path("copy/kept"), "edit");
     second.ok(SHARE);

@@ -140,7 +140,7 @@ fn prune_makes_room_on_a_mirror_that_cannot_hold_two_versions() {
     disk.leave(9 * MIB as u64);
     cluster.share(&[("shot", 21 * MIB)]);
     admin.ok("prune reel --keep 1");
-    assert_same_folders(&cluster.path("reel"), &disk.outside.join("mirrors/reel/newest"));
+    assert_same_folders(&cluster.path("reel"), &exported(&cluster, &disk, ""));
 }
 
 #[test]
@@ -156,15 +156,15 @@ fn a_full_mirror_keeps_the_only_whole_version_for_a_publisher_that_has_lost_its_
     eventually("the mirror has tried", || {
         (admin.json("mirror list")[0]["state"] == "failing").then_some(())
     });
-    let kept = fs::read(disk.outside.join("mirrors/reel/newest/shot")).unwrap();
+    let kept = fs::read(exported(&cluster, &disk, "--earlier-takes").join("shot")).unwrap();
     assert!(kept == crate::common::noise("shot", 20 * MIB));
 }
 
 #[test]
-fn a_full_mirror_gives_up_its_tree_only_for_a_version_that_can_fit() {
+fn a_full_mirror_gives_up_its_copy_only_for_a_version_that_can_fit() {
     let cluster = Cluster::with(1, 1);
     let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
-    let shot = || fs::read(disk.outside.join("mirrors/reel/newest/shot")).unwrap();
+    let shot = || fs::read(exported(&cluster, &disk, "--earlier-takes").join("shot")).unwrap();
     disk.leave(9 * MIB as u64);
     cluster.share(&[("shot", 30 * MIB)]);
     admin.refused(6, "prune reel --keep 1");
@@ -173,24 +173,6 @@ fn a_full_mirror_gives_up_its_tree_only_for_a_version_that_can_fit() {
     cluster.share(&[("shot", 27 * MIB)]);
     admin.ok("prune reel --keep 1");
     assert!(shot() == crate::common::noise("shot", 27 * MIB));
-}
-
-#[test]
-fn a_mirror_with_no_room_for_the_further_copies_of_equal_bytes_leaves_its_tree_as_it_was() {
-    let cluster = Cluster::with(1, 1);
-    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
-    copy_folder(&cluster.path("reel"), &cluster.path("first"));
-    disk.leave(9 * MIB as u64);
-    for frame in 0..20 {
-        let mut file = fs::File::create(cluster.path(format!("reel/hold.{frame}"))).unwrap();
-        file.write_all(&[7; MIB]).unwrap();
-        file.set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_000 + frame)).unwrap();
-    }
-    admin.ok("share reel --name reel");
-    eventually("the mirror has tried", || {
-        (admin.json("mirror list")[0]["state"] == "failing").then_some(())
-    });
-    assert_same_folders(&cluster.path("first"), &disk.outside.join("mirrors/reel/newest"));
 }
 
 #[test]
@@ -266,16 +248,39 @@ fn prune_makes_room_where_not_even_the_next_record_fits_and_keeps_the_unchanged_
     let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
     cluster.share(&[("plate", MIB)]);
     admin.ok("prune reel --keep 1");
-    let tree = disk.outside.join("mirrors/reel/newest");
-    let inode = || tree.join("plate").metadata().unwrap().ino();
+    let object = cluster.object("small", crate::common::noise("plate", MIB));
+    let object = disk.outside.join(object.strip_prefix(cluster.path("homes/small")).unwrap());
+    let inode = || object.metadata().unwrap().ino();
     let plate = inode();
     disk.leave(0);
     write(cluster.path("reel/shot"), vec![1; 19 * MIB]);
     admin.run("share reel --name reel --allow-unmirrored");
     let mut prune = Process::spawn(&mut admin.command("prune reel --keep 1"));
     assert_eq!(eventually("prune has ended", || prune.exit_code()), 0);
-    assert_same_folders(&cluster.path("reel"), &tree);
+    assert_same_folders(&cluster.path("reel"), &exported(&cluster, &disk, ""));
     assert_eq!(inode(), plate);
+}
+
+/// What the mirror on a small disk exports with these `options`.
+fn exported(cluster: &Cluster, disk: &Disk, options: &str) -> std::path::PathBuf {
+    fs::remove_dir_all(cluster.path("exported")).ok();
+    let ran = disk.run("small", format!("mirror export reel exported {options}").trim_end());
+    assert_eq!(ran.code, 0, "{ran:?}");
+    cluster.path("exported")
+}
+
+#[test]
+fn equal_frames_with_other_times_take_a_mirror_no_more_room() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
+    disk.leave(9 * MIB as u64);
+    for frame in 0..20 {
+        let mut file = fs::File::create(cluster.path(format!("reel/hold.{frame}"))).unwrap();
+        file.write_all(&[7; MIB]).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_000 + frame)).unwrap();
+    }
+    admin.ok("share reel --name reel --wait");
+    assert_same_folders(&cluster.path("reel"), &exported(&cluster, &disk, ""));
 }
 
 /// Has `peer-1` mirror a shot of 20 MiB onto a small disk.

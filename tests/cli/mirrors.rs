@@ -142,7 +142,7 @@ fn a_mirror_repairs_a_damaged_file_by_itself_and_fetches_nothing_else() {
     cluster.share(&[("big", 20 * MIB), ("f", 10)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     let (cap, first_copy) = (cluster.grant(10), reads_of_peer(&cluster));
-    let copy = cluster.path("homes/peer-1/mirrors/reel/newest/f");
+    let copy = cluster.object("peer-1", noise("f", 10));
     write(&copy, noise("rot", 10));
     cluster.stop("admin");
     let why = cluster.agent(1).refused(6, &format!("cat {cap} f"));

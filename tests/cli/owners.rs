@@ -114,7 +114,10 @@ fn a_former_owner_gets_no_later_version() {
     write(cluster.path("studio/a/f"), "third");
     admin.ok("share studio --name work --wait");
     assert!(!admin.ok("mirror list work").contains("peer-1"));
-    assert_eq!(fs::read(cluster.path("homes/peer-1/mirrors/work/newest/a/f")).unwrap(), b"second");
+    assert_eq!(
+        fs::read(cluster.export_what_is_there("peer-1", "work").join("a/f")).unwrap(),
+        b"second"
+    );
     contractor.refused(4, &format!("cat {own} a/f"));
     cluster.agent(2).refused(4, &format!("cat {passed_on} a/f"));
     assert_eq!(cluster.agent(1).ok(&format!("cat {artists} a/f")), "third");

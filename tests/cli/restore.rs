@@ -321,17 +321,17 @@ fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
         rows.iter().all(|it| it["state"] == "failing" || it["state"] == "complete").then_some(rows)
     });
     let mirrors = peer.home.join("mirrors");
-    assert_eq!(fs::read(mirrors.join("taken/newest/f")).unwrap(), b"later");
+    assert_eq!(fs::read(sandbox.export("peer", "taken").join("f")).unwrap(), b"later");
     assert!(listed.iter().all(|row| row["reason"].as_str().unwrap().contains("later work")));
 
-    // One owner takes over from the mirror's tree. Another shares what it had before.
-    copy_folder(&mirrors.join("taken/newest"), &sandbox.path("copy"));
+    // One owner takes over from the mirror's export. Another shares what it had before.
+    peer.ok("mirror export taken copy");
     assert!(admin.refused(2, "share old --name lost").contains("`peer` holds"));
     for (folder, share) in [("copy --allow-revert", "taken"), ("old --without peer", "lost")] {
         admin.ok(&format!("share {folder} --name {share} --wait"));
         admin.ok(&format!("prune {share} --keep 1"));
     }
-    assert_eq!(fs::read(mirrors.join("lost/newest/f")).unwrap(), b"old");
+    assert_eq!(fs::read(sandbox.export("peer", "lost").join("f")).unwrap(), b"old");
     let all = fs::read_dir(&mirrors).unwrap().map(|entry| entry.unwrap().path());
     let aside: Vec<_> = all.filter(|it| it.to_string_lossy().contains(" set aside ")).collect();
     assert!(matches!(&aside[..], [one] if one.to_string_lossy().contains("/lost ")), "{aside:?}");

@@ -137,7 +137,7 @@ fn an_artist_shares_from_home_the_studio_mirrors_and_a_colleague_reads_until_rev
     artist.device.ok("mirror add work-1 --to peer-1");
     let is_copied = || artist.device.ok("mirror list").contains("complete").then_some(());
     eventually("the mirror has its copy", is_copied);
-    let mirrored = world.cluster.path("homes/peer-1/mirrors/work-1/newest");
+    let mirrored = world.cluster.export("peer-1", "work-1");
     assert_same_folders(&world.cluster.path("work-1"), &mirrored);
 
     // Once it knows that one copy is relayed, a reader takes the other.

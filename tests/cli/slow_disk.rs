@@ -117,7 +117,7 @@ fn a_mirror_of_many_equal_files_with_their_own_times_is_waited_for() {
     let slow = preloaded(&cluster, "fsync", "usleep(50000); return 0;");
     let _peer = Process::start(cluster.device("peer-1").command("serve").env("LD_PRELOAD", slow));
     cluster.admin().ok("mirror add reel --to peer-1");
-    let tree = cluster.path("homes/peer-1/mirrors/reel/newest");
+    let tree = cluster.export("peer-1", "reel");
     assert_same_folders(&cluster.path("reel"), &tree);
     let modified = tree.join("1499").metadata().unwrap().modified().unwrap();
     assert_eq!(modified, UNIX_EPOCH + Duration::from_secs(1499));

@@ -42,10 +42,7 @@ pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
         shell(cluster, &format!("du -skl {folder}")).split('\t').next().unwrap().parse().unwrap()
     };
     assert!(disk(copy) <= disk("reel"), "{} KiB, not {}", disk(copy), disk("reel"));
-    // A mirror's tree links its names to the files of its store.
-    if copy != TREE {
-        assert_eq!(shell(cluster, &format!("find {copy} -type f -links +1")), "");
-    }
+    assert_eq!(shell(cluster, &format!("find {copy} -type f -links +1")), "");
 }
 
 /// What rsync would change in `copy`, or why it failed.
@@ -228,22 +225,25 @@ fn a_link_widens_no_scope_and_none_leads_out() {
     }
 }
 
-const TREE: &str = "homes/peer-1/mirrors/reel/newest";
+#[track_caller]
+fn assert_true_export(cluster: &Cluster) {
+    assert_true_copy(cluster, cluster.export("peer-1", "reel").to_str().unwrap());
+}
 
 /// Publishes after `change`, and gives the version.
 fn publish(cluster: &Cluster, change: &str) -> String {
     shell(cluster, &format!("cd reel; {change}"));
     let shared = cluster.admin().json("share reel --name reel --wait --allow-shrink");
-    assert_true_copy(cluster, TREE);
+    assert_true_export(cluster);
     shared["version"].as_str().unwrap().into()
 }
 
 #[test]
-fn a_mirror_keeps_a_true_tree_and_fetches_no_bytes_twice() {
+fn a_mirror_keeps_a_true_copy_and_fetches_no_bytes_twice() {
     let cluster = Cluster::with(1, 1);
     share_show(&cluster);
     cluster.admin().ok("mirror add reel --to peer-1");
-    assert_true_copy(&cluster, TREE);
+    assert_true_export(&cluster);
     let (first, hero) =
         (cluster.grant(100), fs::read(cluster.path("reel/hero-again.usd")).unwrap());
     // An object that is fetched again keeps its name, but not its inode.
@@ -260,15 +260,7 @@ fn a_mirror_keeps_a_true_tree_and_fetches_no_bytes_twice() {
     for (cap, path) in [(first, "sh010/latest/hero.usd"), (last, "empty/back")] {
         assert!(cluster.agent(1).once_available(&format!("cat {cap} {path}")).stdout == hero);
     }
-    cluster.stop("peer-1");
-    fs::remove_dir_all(cluster.path(TREE)).unwrap();
-    cluster.restart("peer-1");
-    eventually("the tree is back", || {
-        let time = |path| cluster.path(path).metadata().and_then(|it| it.modified()).ok();
-        (time(TREE) == time("reel")).then_some(())
-    });
-    assert_eq!(cluster.admin().json("mirror list")[0]["state"], "complete");
-    cluster.device("peer-1").refused(2, &format!("share {TREE} --name taken-over"));
+    cluster.device("peer-1").refused(2, "share homes/peer-1/mirrors/reel --name taken-over");
 }
 
 /// Publishes without asking the mirror to look at anything else.
@@ -280,7 +272,7 @@ fn publish_lightly(cluster: &Cluster, change: &str) {
 }
 
 #[test]
-fn a_mirror_that_works_only_on_what_changed_keeps_a_true_tree() {
+fn a_mirror_that_works_only_on_what_changed_keeps_a_true_copy() {
     let cluster = Cluster::with(1, 1);
     share_show(&cluster);
     cluster.admin().ok("mirror add reel --to peer-1");
@@ -295,7 +287,7 @@ fn a_mirror_that_works_only_on_what_changed_keeps_a_true_tree() {
         "mv sh020 sh010; rm -r a",
     ] {
         publish_lightly(&cluster, change);
-        assert_true_copy(&cluster, TREE);
+        assert_true_export(&cluster);
     }
     let cap = cluster.grant(1000);
     cluster.stop("admin");
@@ -311,7 +303,7 @@ fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
     let copies = cluster.stored("peer-1", noise("unchanged/f", 10));
     copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
     publish_lightly(&cluster, "echo second > changed/f");
-    assert!(!cluster.path(TREE).join("unchanged/f").exists());
+    assert!(!copies[0].exists());
 
     // Nor after a version that could not be had.
     cluster.pause("admin");
@@ -322,10 +314,7 @@ fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
     let state = || cluster.admin().json("mirror list")[0]["state"].take();
     eventually("the mirror fails", || (state() == "failing").then_some(()));
     publish_lightly(&cluster, "true");
-    assert_eq!(
-        shell(&cluster, &format!("cat {TREE}/changed/f; ls {TREE}/unchanged")),
-        "overwritten\n"
-    );
+    assert!(cluster.object("peer-1", "overwritten\n").exists() && !copies[0].exists());
     publish(&cluster, "echo last > changed/f");
 }
 
@@ -353,10 +342,10 @@ fn a_mirror_that_forgets_a_version_keeps_the_files_that_others_use() {
         cluster.agent(1).once_available(&format!("cat {cap} kept")).stdout
             == noise("renamed", 2 * MIB)
     );
-    assert_true_copy(&cluster, TREE);
+    assert_true_export(&cluster);
     cluster.stop("peer-1");
     assert_eq!(forget(&second, Leave::None), 0, "it may be the last copy");
-    assert_true_copy(&cluster, TREE);
+    assert_true_export(&cluster);
     assert_eq!(forget(&second, Leave::Everything), 2);
     assert!(!cluster.path("homes/peer-1/mirrors/reel").exists());
 }

@@ -39,6 +39,8 @@ pub struct Cleared {
     leave: Leave,
     /// The mirrors that get no leave, as the copy that was found is theirs.
     keepers: Vec<Name>,
+    /// The capabilities that the check has revoked.
+    revoked: u64,
 }
 
 impl Deletion {
@@ -56,7 +58,7 @@ impl Cleared {
             Deletion::Prune { .. } => Leave::LastCopy,
             Deletion::Unshare { .. } => Leave::Everything,
         };
-        Self { share, deletion, as_of: u64::MAX, leave, keepers: Vec::new() }
+        Self { share, deletion, as_of: u64::MAX, leave, keepers: Vec::new(), revoked: 0 }
     }
 
     /// What devices may delete on the strength of it.
@@ -102,6 +104,7 @@ impl Client {
         let publisher = mirrors.first().and_then(|it| it.publisher.clone());
         mirrors.retain(|it| !it.is_publisher);
         let copies = Copies { client: self, share: view, publisher, mirrors, myself: myself.name };
+        let mut revoked = 0;
         let (leave, keepers) = match deletion {
             // The ledger refuses these.
             _ if !copies.share.owners.contains(&copies.myself) => (Leave::None, Vec::new()),
@@ -109,7 +112,9 @@ impl Client {
                 (Leave::None, Vec::new())
             }
             Deletion::Prune { .. } => copies.after_prune(deletion, as_of).await?,
-            Deletion::Unshare { revoke } => (copies.after_unshare(revoke).await?, Vec::new()),
+            Deletion::Unshare { revoke } => {
+                (copies.after_unshare(revoke, &mut revoked).await?, Vec::new())
+            }
         };
         // The check may have taken hours. The mirrors would keep such a version, but of an ended share.
         if let Leave::Outside(root) = leave
@@ -119,12 +124,12 @@ impl Client {
                 "`{share}` got a new version while its copy was checked; nothing was deleted"
             )));
         }
-        Ok(Cleared { share, deletion, as_of, leave, keepers })
+        Ok(Cleared { share, deletion, as_of, leave, keepers, revoked })
     }
 
     /// Makes the request, and sets the mirrors that are serving to work. The receipt is an unshare's.
     pub async fn delete(&self, cleared: &Cleared) -> Result<Receipt, Refusal> {
-        let Cleared { share, deletion, as_of, leave, keepers } = cleared;
+        let Cleared { share, deletion, as_of, leave, keepers, revoked } = cleared;
         let receipt = match *deletion {
             Deletion::Prune { keep } => {
                 self.plain(Command::PruneAsOf { share: share.clone(), keep, newest: *as_of })
@@ -132,7 +137,9 @@ impl Client {
                 Receipt::default()
             }
             Deletion::Unshare { revoke } => {
-                self.revoking(Command::Unshare { share: share.clone(), revoke }).await?
+                let receipt =
+                    self.revoking(Command::Unshare { share: share.clone(), revoke }).await?;
+                Receipt { revoked: receipt.revoked + revoked, ..receipt }
             }
         };
         // A mirror that misses this finds the request in the ledger, and makes its own check.
@@ -240,7 +247,7 @@ impl Copies<'_> {
     }
 
     /// The publisher's folder counts, or one that a mirror has adopted.
-    async fn after_unshare(&self, revoke: bool) -> Result<Leave, Refusal> {
+    async fn after_unshare(&self, revoke: bool, revoked: &mut u64) -> Result<Leave, Refusal> {
         if self.mirrors.is_empty() && !self.publisher_may_have_store().await {
             return Ok(Leave::None);
         }
@@ -249,7 +256,8 @@ impl Copies<'_> {
         // Without `revoke`, the ledger refuses while a grant is live.
         if !is_sure && revoke {
             let (share, all) = (self.share.name.clone(), Scope::everything());
-            if self.client.revoke_share(share, all).await?.revoked > 0 {
+            *revoked = self.client.revoke_share(share, all).await?.revoked;
+            if *revoked > 0 {
                 tokio::time::sleep(CACHES_DROPPED).await;
                 let refuse =
                     |lack| self.last_copy(peer, &format!("{lack} now that all grants are revoked"));

@@ -55,7 +55,7 @@ impl Allowance {
         }
     }
 
-    /// Refuses unless the records of a version that it lacks would fit, in the library and in the store.
+    /// Refuses unless the library's record of a version that it lacks would fit.
     pub async fn require_to_record(
         self,
         client: &Client,
@@ -63,7 +63,7 @@ impl Allowance {
     ) -> Result<(), Refusal> {
         self.charge(client).await?;
         let manifest = manifest.clone();
-        blocking(move || self.require(|| manifest.record_bytes().saturating_mul(2))).await
+        blocking(move || self.require(|| manifest.record_bytes())).await
     }
 
     /// Refuses unless `files` fit among the `objects`. It waits for the disk.

@@ -10,7 +10,7 @@ use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 
 use crate::holding::{Holding, LocalShare};
-use crate::plan;
+use crate::{ShareRecords, plan};
 
 /// For a device that has just taken a share over: tells the ledger which of the versions that it held
 /// as a mirror are still on its disk. If it had been dismissed, those count again.
@@ -39,6 +39,10 @@ pub(crate) async fn check_as_publisher(
     if claims.is_empty() {
         return Ok(());
     }
+    // It still serves from the other group's store, and changes nothing there.
+    if let Err(why) = ShareRecords::new(home).follow_group(name).await {
+        tracing::warn!(share = %name, "{why}");
+    }
     let (home, library) = (home.clone(), library.clone());
     let share = LocalShare { home, library, name: name.clone(), id: view.id };
     let findings = share.work(after_read, move |it| findings(it, &claims, read)).await?;
@@ -56,7 +60,7 @@ fn findings(
 ) -> Result<Vec<(Hash, Finding)>, Refusal> {
     let (mut survey, mut findings) = (read.map(Survey::reading).unwrap_or_default(), Vec::new());
     let mut is_prepared = false;
-    holding.own.record_home();
+    holding.own.record_group();
     for (of, claim) in all.iter().flat_map(|of| of.versions.iter().map(move |it| (of, it))) {
         let mut look = || holding.lacking(claim.version.root, &of.scope, &mut survey);
         let mut found = look()?;

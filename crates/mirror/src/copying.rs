@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::thread::Builder;
 
 use countdown_client::{has_attributes, set_attributes, write_sparsely};
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, OBJECTS};
 use countdown_host::deep::{self, at};
 use countdown_host::durable;
 use countdown_model::Hash;
@@ -81,6 +81,47 @@ pub(crate) fn copy_if_sound(
         remove(draft).ok();
     }
     made
+}
+
+/// Durably gives `to` each of `entries`, with all that lies below it, and keeps what `to` has. The files are
+/// links if it `may_link` and the disk allows. Safe to kill and to repeat.
+pub(crate) fn link_all(entries: &[PathBuf], to: &Path, may_link: bool) -> io::Result<()> {
+    let (draft, mut waiting) = (to.join(DRAFT), vec![(entries.to_vec(), to.to_owned())]);
+    while let Some((entries, folder)) = waiting.pop() {
+        deep::make_folders(&folder)?;
+        for from in entries {
+            let to = folder.join(from.file_name().unwrap_or_default());
+            let give = || -> io::Result<Option<Vec<PathBuf>>> {
+                if deep::look(&from)?.is_dir() {
+                    return deep::list(&from)?
+                        .map(|it| Ok(it?.0))
+                        .collect::<Result<_, _>>()
+                        .map(Some);
+                }
+                // A download adds to its working files in place.
+                let is_partial = from.extension().is_some_and(|it| it == "part" || it == "blocks")
+                    && from.components().any(|it| it.as_os_str() == OBJECTS);
+                if !is_partial
+                    && deep::look(&to).is_err()
+                    && !(may_link && deep::link(&from, &to).is_ok())
+                {
+                    put(&draft, &to, |draft| {
+                        at(&from, |from| fs::copy(from, draft))?;
+                        File::open(draft)?.sync_all()
+                    })?;
+                }
+                Ok(None)
+            };
+            match give() {
+                // Another group may be pruning it.
+                Err(error) if error.kind() == ErrorKind::NotFound && deep::look(&from).is_err() => {
+                }
+                inner => waiting.extend(inner?.map(|it| (it, to))),
+            }
+        }
+        durable::sync_folder(&deep::open(&folder)?)?;
+    }
+    durable::sync_path(to)
 }
 
 fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {

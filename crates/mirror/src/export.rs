@@ -3,7 +3,7 @@
 //! Each file is copied under a hidden name, hashed and synced before it gets its own. So an export is safe
 //! to kill and to repeat, also beside `serve`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -20,7 +20,7 @@ use crate::copying::{self, Wanted, has_bytes, in_parts};
 use crate::laying_out::{self, Placed, naming};
 use crate::names::{Names, Stored, stored_versions};
 use crate::store::{Store, is_a_mirrors_own};
-use crate::{ShareRecords, local};
+use crate::{ShareRecords, groups, local};
 
 /// What to export.
 pub struct Export<'a> {
@@ -109,6 +109,21 @@ impl Export<'_> {
     /// The one to export, and then the earlier ones.
     fn versions(&self) -> Result<Vec<Stored>, Refusal> {
         let mut all = stored_versions(self.home, self.share)?;
+        if all.first().is_none_or(|it| it.is_only_in_store) {
+            let others = groups::unused_stores(self.home, self.share);
+            let others = Vec::from_iter(others.iter().map(|it| Names(it).versions(self.share)));
+            let newest = [&all].into_iter().chain(&others).filter_map(|it| it.first());
+            let newest = BTreeSet::from_iter(newest.map(|it| it.root.to_string()));
+            if newest.len() > 1 && self.version.is_none() {
+                return Err(Refusal::BadInput(format!(
+                    "several groups have stored `{}`, and this home does not know which was the last; \
+                     name one of their newest versions with --version: {}",
+                    self.share,
+                    Vec::from_iter(newest).join(", ")
+                )));
+            }
+            all.extend(others.concat());
+        }
         let first = all.iter().position(|it| self.version.is_none_or(|root| root == it.root));
         let which = if self.version.is_some() { "no such version" } else { "no version" };
         let why = format!("this device has {which} of `{}`; run this on a full mirror", self.share);
@@ -161,23 +176,8 @@ impl Writer<'_> {
     fn write(&self, all: &mut Vec<Placed>) -> io::Result<Vec<Lost>> {
         laying_out::make_all_but_files(all)?;
         fs::create_dir_all(&self.drafts)?;
-        let (mut firsts, mut files, mut further) = (HashMap::new(), Vec::new(), Vec::new());
-        for (index, entry) in
-            all.iter().enumerate().filter_map(|(at, it)| Some((at, it.kind.file()?)))
-        {
-            // Such names are one file at their owner's too.
-            match entry.attributes.hard_linked.then(|| *firsts.entry(entry).or_insert(index)) {
-                Some(first) if first != index => further.push((first, index, entry)),
-                _ => files.push((index, entry)),
-            }
-        }
-        let mut lacking = self.write_files(all, &files)?;
-        let is_lacking = HashSet::<_>::from_iter(lacking.iter().map(|it| it.0));
-        let unlinked = further.into_iter().filter(|(first, index, _)| {
-            is_lacking.contains(first)
-                || deep::link(&all[*first].place, &all[*index].place).is_err()
-        });
-        lacking.extend(self.write_files(all, &Vec::from_iter(unlinked.map(|it| (it.1, it.2))))?);
+        let files = all.iter().enumerate().filter_map(|(index, it)| Some((index, it.kind.file()?)));
+        let lacking = self.write_files(all, &Vec::from_iter(files))?;
         self.take_earlier(all, lacking)
     }
 

@@ -12,12 +12,11 @@ use countdown_content::{
 };
 use countdown_host::deep;
 use countdown_model::delivery::is_a_deleted_files_name;
-use countdown_model::{GroupId, Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 
 use crate::copying::{self, Wanted};
-use crate::names::Names;
 use crate::own_names::OwnNames;
 use crate::store::Store;
 use crate::{local, old_tree, while_awaited};
@@ -74,7 +73,7 @@ impl Holding<'_> {
     /// release, and the files that this device has shared. A full disk only puts the first off.
     pub fn prepare(&self) -> Result<(), Refusal> {
         self.migrate();
-        self.own.record_home();
+        self.own.record_group();
         Ok(self.mirrored.take_in_records()?)
     }
 
@@ -100,16 +99,9 @@ impl Holding<'_> {
     }
 
     /// Makes the recorded version `root` the newest. False if [`Mirrored::reread_reused`] finds damage.
-    pub fn take_as_newest(
-        &self,
-        root: Hash,
-        number: (GroupId, u64),
-        scope: &Scope,
-    ) -> Result<bool, Refusal> {
+    pub fn take_as_newest(&self, root: Hash, scope: &Scope) -> Result<bool, Refusal> {
         let LocalShare { library, id, .. } = self.share;
         self.mirrored.set_newest(root)?;
-        Names(&self.own).add(self.share, root);
-        Names(&self.own).set_number(root, number);
         let since = |completed| library.manifest_for(*id, root, scope, Some((completed, &[]))).ok();
         let changes = self.mirrored.completed().filter(|it| *it != root).and_then(since);
         let entries = changes.iter().flat_map(|it| it.entries(scope));

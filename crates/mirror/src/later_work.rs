@@ -5,19 +5,21 @@
 //! is deleted or replaced, it is set aside, unless the newest version has all of the later files.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 
 use countdown_client::Client;
 use countdown_content::{Catalog, Library, LibraryError};
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
-use countdown_model::upkeep::{FromMirror, Upkeep};
+use countdown_model::upkeep::{FromMirror, KeptFolders, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 use futures::{StreamExt, stream};
 
 use crate::aside::name_objects;
 use crate::calls::serving;
+use crate::groups::{in_stores, other_groups_folders};
 use crate::holding::LocalShare;
 use crate::names::stored_versions;
 use crate::records::UNLISTED;
@@ -80,12 +82,12 @@ fn hash_of_names(version: &Catalog) -> Result<Hash, LibraryError> {
     Ok(Hash(hasher.finalize().into()))
 }
 
-/// The folders in the `HOME/mirrors` of `mirror` in which it has set copies of `share` aside.
+/// What `mirror` keeps of `share`, and no command deletes.
 pub async fn ask_what_is_set_aside(
     client: &Client,
     mirror: &Endpoint,
     share: &Name,
-) -> Result<Vec<String>, Refusal> {
+) -> Result<KeptFolders, Refusal> {
     match client.ask_peer(mirror, share, Upkeep::SetAside).await? {
         FromMirror::SetAside(folders) => Ok(folders),
         _ => Err(Refusal::NoPeer),
@@ -93,11 +95,28 @@ pub async fn ask_what_is_set_aside(
 }
 
 /// This device's answer to that.
-pub(crate) async fn folders_set_aside(home: &Home, share: Name) -> Vec<String> {
-    let (home, top) = (home.clone(), home.path().join(countdown_content::STORES));
-    let mut folders = blocking(move || ShareRecords::new(&home).set_aside(&share)).await;
-    folders.sort();
-    folders.iter().filter_map(|it| Some(it.strip_prefix(&top).ok()?.to_str()?.into())).collect()
+pub(crate) async fn folders_set_aside(home: &Home, share: Name) -> KeptFolders {
+    let home = home.clone();
+    blocking(move || {
+        let named = |all: Vec<PathBuf>| Vec::from_iter(all.iter().map(|it| in_stores(&home, it)));
+        let mut set_aside = named(ShareRecords::new(&home).set_aside(&share));
+        set_aside.sort();
+        KeptFolders { set_aside, of_other_groups: named(other_groups_folders(&home, &share)) }
+    })
+    .await
+}
+
+/// Each peer that answers and has another group's store of `share`, with its folders. The backup may not
+/// know of the appointment, so all peers are asked.
+pub async fn find_other_groups(
+    client: &Client,
+    share: &Name,
+) -> Result<Vec<(Name, Vec<String>)>, Refusal> {
+    let ask = async |(peer, at): (Name, Endpoint)| {
+        let kept = ask_what_is_set_aside(client, &at, share).await.unwrap_or_default();
+        Vec::from_iter(Some((peer, kept.of_other_groups)).filter(|it| !it.1.is_empty()))
+    };
+    Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
 }
 
 /// Refuses while the ledger's newest version may be older than this mirror's.
@@ -165,7 +184,7 @@ fn set_aside_unless(
     let unknown = records.unknown_versions(share)?;
     let Some(&latest) = unknown.first() else { return Ok(()) };
     let own = Store(home).own_names(share);
-    // Nothing is deleted from such a store, and it may yet pass to this group with its later work.
+    // Nothing is deleted from such a store, and this group's own will get its later work.
     if own.is_another_groups() {
         return Ok(());
     }

@@ -14,8 +14,8 @@ mod claims;
 mod copying;
 mod disks;
 mod export;
-mod first_home;
 mod gc;
+mod groups;
 mod holding;
 mod last_work;
 mod later_work;
@@ -50,9 +50,11 @@ use countdown_model::Refusal;
 pub use claims::check_former_copy;
 pub use export::{Export, Exported, Lost};
 pub use gc::{Freed, forget, hold_off_pruning, prune};
+pub use groups::{describe_other_groups, in_stores, other_groups_folders};
 pub use last_work::{LastPublished, ask_for_last_work};
 pub use later_work::{
-    ask_one_for_later_work, ask_what_is_set_aside, find_later_work, has_names_of_later_work,
+    ask_one_for_later_work, ask_what_is_set_aside, find_later_work, find_other_groups,
+    has_names_of_later_work,
 };
 pub use offers::{OtherOffers, offer};
 pub use records::ShareRecords;
@@ -61,8 +63,8 @@ pub use store::{fetched_folder, is_a_mirrors_own};
 pub use unheld::held_nowhere;
 pub use upkeep::{ask_for_missing_manifests, ask_what_is_held, verify_former_copy};
 pub use wait::{
-    Awaited, Wanted, find_unmirrored, nudge, require_unshare_heard, unreached, wait_for_copies,
-    wait_for_files,
+    Awaited, Wanted, find_unmirrored, nudge, require_second_copies, require_unshare_heard,
+    unreached, wait_for_copies, wait_for_files,
 };
 pub use withdrawn::WithdrawnList;
 

@@ -1,6 +1,7 @@
 //! What a store's objects are called. The home's library has the manifests that are served. The store has
 //! its own, in a second library among its marks, so that its disk is of use without the home.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use crate::ShareRecords;
 use crate::holding::LocalShare;
 use crate::own_names::OwnNames;
 use crate::store::Store;
+use crate::withdrawn::Room;
 
 /// The folder of that library.
 const MANIFESTS: &str = "manifests";
@@ -31,16 +33,25 @@ pub(crate) struct Stored {
     /// Whether only the store has it, as when the home is new or from a backup.
     pub is_only_in_store: bool,
     library: Arc<Library>,
+    /// The store's, in case the home's is damaged.
+    spare: Option<Arc<Library>>,
     share: Name,
 }
 
 impl Stored {
     pub fn catalog(&self) -> Result<Catalog, LibraryError> {
-        self.library.unbound_catalog(&self.share, self.root)
+        self.read(|it| it.unbound_catalog(&self.share, self.root))
     }
 
     pub fn manifest(&self, scope: &Scope) -> Result<Manifest, LibraryError> {
-        self.library.unbound_manifest(&self.share, self.root, scope)
+        self.read(|it| it.unbound_manifest(&self.share, self.root, scope))
+    }
+
+    fn read<T>(
+        &self,
+        read: impl Fn(&Library) -> Result<T, LibraryError>,
+    ) -> Result<T, LibraryError> {
+        read(&self.library).or_else(|why| self.spare.as_deref().map_or(Err(why), &read))
     }
 }
 
@@ -53,47 +64,59 @@ pub(crate) fn stored_versions(home: &Home, share: &Name) -> Result<Vec<Stored>, 
     if roots.is_empty() {
         roots = ShareRecords::new(home).lost_versions(share);
     }
-    let stored = |library: &Arc<Library>, root, is_only_in_store| Stored {
+    let stored = |root| Stored {
         root,
-        is_only_in_store,
+        is_only_in_store: false,
+        spare: None,
         library: library.clone(),
         share: share.clone(),
     };
-    let mut all = Vec::from_iter(roots.iter().map(|root| stored(&library, *root, false)));
-    if let Some(second) = Names(&Store(home).own_names(share)).library().map(Arc::new) {
-        let its = second.versions(ID).unwrap_or_default();
-        // The store's newest follows the home's, so a home that does not know it is the older.
-        let place = if its.first().is_some_and(|it| roots.contains(it)) { all.len() } else { 0 };
-        all.retain(|it| !its.contains(&it.root) || it.catalog().is_ok());
-        let lacks = |root: &&Hash| all.iter().all(|it| it.root != **root);
-        let more = Vec::from_iter(its.iter().filter(lacks).map(|it| stored(&second, *it, true)));
-        let place = place.min(all.len());
-        all.splice(place..place, more);
+    let mut all = Vec::from_iter(roots.iter().copied().map(stored));
+    let (roots, mut more) = (HashSet::<Hash>::from_iter(roots), Vec::new());
+    let in_store = Names(&Store(home).own_names(share)).versions(share);
+    // The store's newest follows the home's, so a home that does not know it is the older.
+    let is_behind = in_store.first().is_some_and(|it| !roots.contains(&it.root));
+    for version in in_store {
+        match roots.contains(&version.root) {
+            true => all
+                .iter_mut()
+                .filter(|it| it.root == version.root)
+                .for_each(|it| it.spare = Some(version.library.clone())),
+            false => more.push(version),
+        }
     }
-    Ok(all)
+    Ok(if is_behind { [more, all] } else { [all, more] }.concat())
 }
 
 impl Names<'_> {
     /// Makes `root`, which the home's library has, the store's newest version. It costs what has changed.
-    /// The mirror needs none of this to serve, so a full disk only puts it off.
-    pub fn add(&self, share: &LocalShare, root: Hash) {
+    /// The mirror needs none of this to serve, so a full disk or a lack of `room` only puts it off.
+    pub fn add(&self, share: &LocalShare, root: Hash, room: &impl Room) {
         if !self.0.marks().exists() || self.0.is_anothers() {
             return;
         }
-        if let Err(why) = self.copy(share, root, true).or_else(|_| self.copy(share, root, false)) {
+        let copy = |reuses| self.copy(share, root, (reuses, room));
+        if let Err(why) = copy(true).or_else(|_| copy(false)) {
             tracing::warn!(share = %share.name, "cannot keep the manifest in its store: {why}");
         }
     }
 
-    fn copy(&self, share: &LocalShare, root: Hash, reuses: bool) -> Result<(), LibraryError> {
+    fn copy(
+        &self,
+        share: &LocalShare,
+        root: Hash,
+        (reuses, room): (bool, &impl Room),
+    ) -> Result<(), Refusal> {
         let (second, all) = (Library::open(self.folder())?, Scope::everything());
         let mirrored = second.mirrored(&share.name, ID, Vec::new())?;
         if second.catalog(ID, root).is_err() {
             let newest = second.newest(ID).ok().flatten().filter(|_| reuses);
             let since = newest.map(|it| (it.root, &[][..]));
-            mirrored.record(&share.library.manifest_for(share.id, root, &all, since)?)?;
+            let manifest = share.library.manifest_for(share.id, root, &all, since)?;
+            room.clone()(manifest.record_bytes())?;
+            mirrored.record(&manifest)?;
         }
-        mirrored.set_newest(root)
+        Ok(mirrored.set_newest(root)?)
     }
 
     /// Deletes them all if the manifest of `root` is damaged, so that [`Self::add`] begins anew.
@@ -116,6 +139,19 @@ impl Names<'_> {
 
     pub fn bytes(&self, share: &Name) -> u64 {
         self.library().map_or(0, |it| it.record_bytes(share))
+    }
+
+    /// The newest first.
+    pub fn versions(&self, share: &Name) -> Vec<Stored> {
+        let Some(library) = self.library().map(Arc::new) else { return Vec::new() };
+        let stored = |root| Stored {
+            root,
+            is_only_in_store: true,
+            spare: None,
+            library: library.clone(),
+            share: share.clone(),
+        };
+        library.versions(ID).unwrap_or_default().into_iter().map(stored).collect()
     }
 
     /// The record of an export needs the number, which no manifest has.

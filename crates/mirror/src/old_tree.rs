@@ -98,14 +98,10 @@ pub(crate) fn retire(holding: &Holding) -> io::Result<()> {
         durable::sync_path(&going)?;
     }
     leave_note(store);
-    // The files of release 0.5 are no objects yet.
-    if !own.old_folders()?.is_empty() {
-        return Ok(());
-    }
     own.write_marks().ok();
     let labels = Vec::from_iter(parts.iter().filter_map(|it| label(it)));
     if let Ok(Some(newest)) = share.library.newest(share.id) {
-        Names(own).add(share, newest.root);
+        Names(own).add(share, newest.root, &|_| Ok(()));
     }
     if let ([(root, true)], None) = (&labels[..], mirrored.completed()) {
         mirrored.set_completed_in_part(*root).ok();

@@ -6,7 +6,7 @@
 //! .countdown-store/manifests/, number      see `names.rs`
 //! .countdown-store/ROOT                    an empty file for each version that the store has had files for
 //! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is
-//! .countdown-store/home                    see `first_home.rs`
+//! .countdown-store/home                    see `groups.rs`
 //! .countdown-store/no-tree                 a `newest` in the store is the user's. See `old_tree.rs`
 //! ROOT/                                    from release 0.5: what was fetched for that version
 //! ```
@@ -23,10 +23,11 @@ use countdown_host::{deep, durable};
 use countdown_model::{GroupId, Hash, Name};
 use countdown_wire::Home;
 
-use crate::copying::DRAFT;
+use crate::copying::{DRAFT, link_all};
 use crate::disks::is_mount_point;
-use crate::first_home::FirstHome;
+use crate::groups::{self, group_of_home, group_of_store};
 use crate::old_tree::{self, NOTE, TREE, is_of_tree, label};
+use crate::store::Store;
 
 /// A draft's name in releases before 0.5.
 const OLD_DRAFT: &str = "draft";
@@ -41,7 +42,7 @@ pub(crate) struct OwnNames {
     home: Home,
     share: Name,
     /// As the home names it.
-    place: PathBuf,
+    pub place: PathBuf,
     /// Without links, if it exists.
     pub store: PathBuf,
     /// The versions' folders that were its own with no mark, when that was first asked. A full disk
@@ -57,9 +58,11 @@ impl OwnNames {
 
     /// The entries of the store that this device has made, but for its marks and its note.
     pub fn list(&self) -> io::Result<Vec<PathBuf>> {
-        if self.other_keeper()?.is_some() {
-            return Ok(Vec::new());
-        }
+        if self.is_kept_by_another()? { Ok(Vec::new()) } else { self.entries() }
+    }
+
+    /// The same, whoever keeps the store.
+    fn entries(&self) -> io::Result<Vec<PathBuf>> {
         let (marked, unmarked) = (self.marked()?, self.unmarked()?);
         let has_tree = self.has_own_tree()?;
         let is_own = |name: &String| match name.parse::<Hash>() {
@@ -129,17 +132,70 @@ impl OwnNames {
     }
 
     pub fn is_anothers(&self) -> bool {
+        self.is_kept_by_another().unwrap_or(true)
+    }
+
+    fn is_kept_by_another(&self) -> io::Result<bool> {
+        Ok(self.is_another_groups() || self.other_keeper()?.is_some())
+    }
+
+    pub fn is_another_devices(&self) -> bool {
         !matches!(self.other_keeper(), Ok(None))
     }
 
-    /// A store in the home itself is copied with that home, so it never is.
     pub fn is_another_groups(&self) -> bool {
-        !self.lies_in_own_home() && self.first_home().is_in_another_group_than(&self.home)
+        group_of_store(self).is_some_and(|it| Some(it) != group_of_home(&self.home))
     }
 
-    /// Refuses if the store is another group's. Nothing in it is deleted, so an `unshare` is not done.
-    pub fn require_own_group(&self) -> io::Result<()> {
-        if self.is_another_groups() { self.require_no_other_keeper() } else { Ok(()) }
+    /// Whether it is a later group's store, inside the first one.
+    pub fn is_nested(&self) -> bool {
+        self.place != Store(&self.home).place_of(&self.share)
+    }
+
+    /// What its user would delete to free the store, as the home names it. Nothing if it has no files.
+    pub fn to_delete(&self) -> Vec<PathBuf> {
+        let has_files = |it: &PathBuf| it.read_dir().is_ok_and(|mut it| it.next().is_some());
+        let mut folders = self.entries().unwrap_or_default();
+        folders.retain(has_files);
+        folders.sort();
+        if folders.is_empty() {
+            return folders;
+        } else if self.is_nested() {
+            return vec![self.place.clone()];
+        }
+        // The folder may also have its user's files, and the stores of later groups.
+        let names = folders.iter().filter_map(|it| it.file_name()).chain([MARKS.as_ref()]);
+        names.map(|it| self.place.join(it)).collect()
+    }
+
+    /// Durably gives the store `next` this one's files and marks, but for the mark `left_out`. An old tree stays.
+    pub fn link_into(&self, next: &Self, left_out: &str) -> io::Result<()> {
+        let mut entries = self.entries()?;
+        entries.retain(|it| {
+            let name = it.file_name().unwrap_or_default().to_string_lossy();
+            it.is_dir() && !is_of_tree(&name)
+        });
+        link_all(&entries, &next.store, true)?;
+        let marks = names_in(&self.marks())?.into_iter();
+        let marks = marks.filter(|it| it != left_out && !it.starts_with(KEEPER));
+        // They show the store to be made, so they come last and at once. Manifests are changed in place.
+        let draft = next.store.join(DRAFT);
+        crate::copying::remove(&draft)?;
+        link_all(&Vec::from_iter(marks.map(|it| self.marks().join(it))), &draft, false)?;
+        for root in self.unmarked()? {
+            File::create(draft.join(root.to_string()))?;
+        }
+        if next.marks().exists() {
+            // The home has come back to this group, with versions that the store has not had.
+            for root in roots_in(&draft)? {
+                next.mark_version(root)?;
+            }
+            fs::remove_dir_all(draft)?;
+        } else {
+            fs::rename(draft, next.marks())?;
+            next.mark_as_treeless();
+        }
+        durable::sync_path(&next.marks())
     }
 
     /// The entries that are named as a version's folder, and are not known to be this device's.
@@ -177,40 +233,27 @@ impl OwnNames {
         }
         old_tree::leave_note(&self.store);
         File::create_new(marks.join(root.to_string())).ok();
-        File::create_new(self.place.with_file_name(STORES_MARK)).ok();
+        File::create_new(Store(&self.home).top().join(STORES_MARK)).ok();
         if self.own_keeper().and_then(File::create).is_ok() {
             // Those would let their devices in again after the next mount.
             self.keepers()?.1.iter().for_each(|mark| drop(fs::remove_file(mark)));
         }
-        self.record_home();
+        self.record_group();
         // Two may have begun at once.
         self.require_no_other_keeper()
     }
 
     /// Keeps copies of this home from changing the store once they are in another group.
-    pub fn record_home(&self) {
-        if !self.lies_in_own_home() && !self.is_anothers() {
-            // A full disk gets it later.
-            self.first_home().record(&self.home).ok();
+    pub fn record_group(&self) {
+        if let Some(group) = group_of_home(&self.home) {
+            groups::give(self, group);
         }
-    }
-
-    /// Call it when the home has left `group`. It may be a copy of a home that is still in that group.
-    pub fn record_former_group(&self, group: GroupId) {
-        if !self.lies_in_own_home() && !self.is_anothers() {
-            self.first_home().record_group(group).ok();
-        }
-    }
-
-    fn first_home(&self) -> FirstHome<'_> {
-        let file = self.store.join(MARKS).join("home");
-        FirstHome { file, store: &self.store, share: &self.share }
     }
 
     /// Call it before deleting the records or folders that show what is this device's.
     pub fn mark(&self) -> io::Result<()> {
         let has_tree = || self.store.join(TREE).exists() && self.lies_in_a_home();
-        if self.other_keeper()?.is_none() && (!self.unmarked()?.is_empty() || has_tree()) {
+        if !self.is_kept_by_another()? && (!self.unmarked()?.is_empty() || has_tree()) {
             // A full disk must still be freed.
             self.write_marks().ok();
         }
@@ -219,7 +262,7 @@ impl OwnNames {
 
     /// Call it after a deletion. Without `staying` versions, and if nothing is left, no mark stays.
     pub fn tidy(&self, staying: Option<&HashSet<Hash>>) -> io::Result<()> {
-        if self.other_keeper()?.is_some() {
+        if self.is_kept_by_another()? {
             return Ok(());
         }
         let (marks, own) = (self.store.join(MARKS), self.list()?);
@@ -231,6 +274,7 @@ impl OwnNames {
             fs::remove_dir_all(marks).ok();
             // A link's target is its user's.
             fs::remove_dir(&self.place).ok();
+            fs::remove_dir(Store(&self.home).place_of(&self.share)).ok();
             return Ok(());
         }
         // There may be room by now.
@@ -309,13 +353,15 @@ impl OwnNames {
 
     /// Each would delete what only the other needs, and both would count as a copy.
     fn require_no_other_keeper(&self) -> io::Result<()> {
+        if self.is_another_groups() && !self.is_another_devices() {
+            return Err(io::Error::other(
+                "its store is another group's, and it has yet to make its own",
+            ));
+        }
         let Some(mark) = self.other_keeper()? else { return Ok(()) };
-        let (whose, way_out) = match mark == self.first_home().file {
-            true => ("that of a home in another group", "that group is lost"),
-            false => ("another device's or another share's", "this is a copy or the other is gone"),
-        };
         Err(io::Error::other(format!(
-            "its store is {whose}; give each a folder of its own, or if {way_out}, delete `{}`",
+            "its store is another device's or another share's; give each a folder of its own, or if this \
+             is a copy or the other is gone, delete `{}`",
             mark.display()
         )))
     }
@@ -328,9 +374,6 @@ impl OwnNames {
     fn other_keeper(&self) -> io::Result<Option<PathBuf>> {
         if !self.store.join(MARKS).exists() {
             return Ok(None);
-        }
-        if self.is_another_groups() {
-            return Ok(Some(self.first_home().file));
         }
         let (own, (present, past)) = (self.own_keeper()?, self.keepers()?);
         if let Some(first) = present.into_iter().min() {
@@ -349,7 +392,7 @@ impl OwnNames {
         Ok(keepers.partition(|it| it.as_os_str().as_encoded_bytes().ends_with(inode.as_bytes())))
     }
 
-    fn lies_in_own_home(&self) -> bool {
+    pub fn lies_in_own_home(&self) -> bool {
         let own = |home: PathBuf| home.join(STORES).join(self.share.as_str());
         // The store may have been made since `self` was.
         let store = self.store.canonicalize().unwrap_or_else(|_| self.store.clone());

@@ -23,7 +23,7 @@ use crate::old_tree::{self, TREE};
 use crate::own_names::{KNOWN_TO, names_in};
 use crate::store::Store;
 use crate::twice::TITLES;
-use crate::{blocking, local, twice};
+use crate::{blocking, groups, local, twice};
 
 /// Stands for the versions of a store that its library does not list.
 pub(crate) const UNLISTED: Hash = Hash([0; 32]);
@@ -47,6 +47,9 @@ struct Record {
     /// Whether a store may turn up with work that the group does not know. See [`marker`].
     #[serde(default)]
     is_after_restore: bool,
+    /// Whether the store is from an earlier group, and this one has not used it.
+    #[serde(default)]
+    is_left_over: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     lost: Option<Lost>,
 }
@@ -108,8 +111,16 @@ impl<'a> ShareRecords<'a> {
         };
         let (owner, unknown) = (owner.clone(), Vec::new());
         let is_after_restore = origin != Some(group);
-        let mut record =
-            Record { owner, group, id: Some(id), origin, is_after_restore, unknown, lost: None };
+        let mut record = Record {
+            owner,
+            group,
+            id: Some(id),
+            origin,
+            is_after_restore,
+            is_left_over: false,
+            unknown,
+            lost: None,
+        };
         match &earlier {
             Some(earlier) if earlier.owner != record.owner => Store(self.0).set_aside(name)?,
             Some(earlier) => {
@@ -139,9 +150,19 @@ impl<'a> ShareRecords<'a> {
         blocking(move || durable::sync_path(&folder)).await.map_err(local)
     }
 
+    /// Has the home use a store of its own group. [`Self::record`] comes first.
+    pub(crate) async fn follow_group(&self, name: &Name) -> Result<(), Refusal> {
+        let (home, name) = (self.0.clone(), name.clone());
+        blocking(move || groups::follow(&home, &name)).await
+    }
+
+    pub(crate) fn is_left_over(&self, name: &Name) -> bool {
+        self.load(name).ok().flatten().is_some_and(|it| it.is_left_over)
+    }
+
     /// The folders in which this device has set copies of the share aside. Only the user deletes them.
     pub fn set_aside(&self, name: &Name) -> Vec<PathBuf> {
-        let (store, prefix) = (Store(self.0).share(name), format!("{name} set aside "));
+        let (store, prefix) = (Store(self.0).place_of(name), format!("{name} set aside "));
         let names = names_in(&store.with_file_name("")).unwrap_or_default().into_iter();
         let stores = names.filter(|it| it.starts_with(&prefix)).map(|it| store.with_file_name(it));
         let inside = names_in(&store).unwrap_or_default().into_iter();
@@ -238,7 +259,8 @@ impl<'a> ShareRecords<'a> {
         mut record: Record,
     ) -> Result<(), Refusal> {
         let (group, own) = (client.group().roster().group, Store(self.0).own_names(name));
-        blocking(move || own.record_former_group(record.group)).await;
+        // It may be a copy of a home that is still in that group, with a store of release 0.6.
+        blocking(move || groups::give(&own, record.group)).await;
         let Some(id) = record.id.or(record.lost.as_ref().map(|it| it.id)) else { return Ok(()) };
         let share = match client.share(name.clone()).await {
             Ok(it) if it.id == id && record.is_of(&it, client.origin(id).await?) => Some(it),
@@ -264,7 +286,7 @@ impl<'a> ShareRecords<'a> {
             }
         }
         record.add_unknown(stored);
-        record.is_after_restore = true;
+        (record.is_after_restore, record.is_left_over) = (true, true);
         if share.is_none() {
             tracing::warn!(share = %name, "this group does not know it; share it again");
             let at = library.clone();
@@ -299,8 +321,16 @@ impl<'a> ShareRecords<'a> {
                 fs::remove_dir(marker(self.0, name, group)).ok();
                 let (id, is_after_restore) = (Some(id), origin.group != group);
                 let (origin, unknown) = (Some(origin.group), Vec::new());
-                let record =
-                    Record { owner, group, id, origin, is_after_restore, unknown, lost: None };
+                let record = Record {
+                    owner,
+                    group,
+                    id,
+                    origin,
+                    is_after_restore,
+                    is_left_over: false,
+                    unknown,
+                    lost: None,
+                };
                 return self.save(name, &record);
             }
         }
@@ -322,7 +352,7 @@ impl<'a> ShareRecords<'a> {
             let mut versions = library.versions(id).ok()?;
             // Nothing else in the folder would ever be deleted or replaced.
             let is_filled =
-                store.join(TREE).exists() || (own.is_anothers() && own.objects().exists());
+                own.is_anothers() && (store.join(TREE).exists() || own.objects().exists());
             if !is_filled && !own.has_files().ok()? {
                 return Some(versions);
             }

@@ -80,11 +80,13 @@ impl Replicator {
     }
 
     /// From now on, serves files of `share` from `folder` wherever their hashes match, and never
-    /// writes there. If this device is appointed already, checks the folder at once.
+    /// writes there. If this device is appointed already, checks the folder at once. A folder that
+    /// `is_in_place` may be the very one that is shared.
     pub async fn adopt(
         &self,
         share: &Name,
         folder: PathBuf,
+        is_in_place: bool,
         progress: impl Fn(Progress) + Send + Sync + 'static,
     ) -> Result<Option<Holdings>, Refusal> {
         if is_a_mirrors_own(&self.home, &folder) {
@@ -95,6 +97,7 @@ impl Replicator {
             )));
         }
         self.record_share(share).await?;
+        Store(&self.home).set_adopted_apart(share, !is_in_place)?;
         Store(&self.home).set_adopted(share, Some(folder.clone()))?;
         Store(&self.home).follow_adopted(share, &folder)?;
         let appointments = self.client.appointments().await?;
@@ -113,6 +116,7 @@ impl Replicator {
         let share = self.client.share(name.clone()).await?;
         let records = ShareRecords::new(&self.home);
         records.record(&self.client, name, share.id, &share.creator).await?;
+        records.follow_group(name).await?;
         records.begin_store(name).map(|()| share.creator)
     }
 

@@ -1,22 +1,23 @@
 //! Where a mirror's files are: those that it fetched, and those that it was told of.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
 use countdown_content::{Library, OBJECTS, STORES, has_stores};
-use countdown_host::{deep, durable};
+use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::aside::name_objects;
+use crate::copying::link_all;
 use crate::names::stored_versions;
 use crate::old_tree::TREE;
 use crate::own_names::OwnNames;
-use crate::{disks, local, twice};
+use crate::{disks, groups, local, twice};
 
 const COPIES: &str = "copies";
 /// Held while that file is changed, as each share has a task of its own.
@@ -31,6 +32,9 @@ struct Copies {
     /// Those that were adopted before. The files that were found in them still count.
     #[serde(default)]
     earlier: BTreeSet<(Name, PathBuf)>,
+    /// The shares whose folder was adopted as a second copy. Releases before 0.8 did not say.
+    #[serde(default)]
+    apart: BTreeSet<Name>,
 }
 
 /// Whether `folder` lies among the copies in `home` or in another, where a mirror deletes what it
@@ -50,12 +54,19 @@ pub fn fetched_folder(home: &Home, share: &Name) -> Option<PathBuf> {
 impl Store<'_> {
     /// The folder that holds all that was fetched of a share.
     pub fn share(&self, share: &Name) -> PathBuf {
+        Library::store_in(self.0.path(), share)
+    }
+
+    /// That folder, or the one that holds it. See [`crate::groups`].
+    pub fn place_of(&self, share: &Name) -> PathBuf {
         self.top().join(share.as_str())
     }
 
     /// The folders that may have objects of the share.
     pub fn all_objects(&self, share: &Name) -> Vec<PathBuf> {
-        vec![self.share(share).join(OBJECTS)]
+        let stores =
+            [self.own_names(share)].into_iter().chain(groups::unused_stores(self.0, share));
+        stores.map(|it| it.objects()).collect()
     }
 
     /// What this device has made in that folder.
@@ -65,13 +76,13 @@ impl Store<'_> {
 
     /// Refuses while the disk of the share's store is away.
     pub fn require_in_reach(&self, share: &Name) -> Result<(), Refusal> {
-        disks::require_present(self.0, &self.top(), &self.share(share)).map_err(local)
+        disks::require_present(self.0, &self.top(), &self.place_of(share)).map_err(local)
     }
 
     /// The same, unless that disk is known to have no store of the share.
     pub fn require_in_reach_if_any(&self, share: &Name) -> Result<(), Refusal> {
         let reached = self.require_in_reach(share);
-        let has_none = || !self.share(share).exists() && disks::has_no_store(self.0, share);
+        let has_none = || !self.place_of(share).exists() && disks::has_no_store(self.0, share);
         reached.or_else(|why| if has_none() { Ok(()) } else { Err(why) })
     }
 
@@ -81,7 +92,7 @@ impl Store<'_> {
 
     /// The folders that were ever adopted for `share`, or without it for any.
     pub fn all_adopted(&self, share: Option<&Name>) -> Result<Vec<PathBuf>, Refusal> {
-        let Copies { folders, earlier } = self.copies()?;
+        let Copies { folders, earlier, .. } = self.copies()?;
         let all = folders.into_iter().chain(earlier);
         Ok(all.filter(|(name, _)| share.is_none_or(|it| it == name)).map(|(_, it)| it).collect())
     }
@@ -92,6 +103,18 @@ impl Store<'_> {
             copies.earlier.retain(|(name, _)| name != share || folder.is_some());
             copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
             true
+        })
+    }
+
+    /// Whether the adopted folder is meant to be a second copy, and not the shared folder itself.
+    pub fn is_adopted_apart(&self, share: &Name) -> Result<bool, Refusal> {
+        let Copies { folders, apart, .. } = self.copies()?;
+        Ok(folders.contains_key(share) && apart.contains(share))
+    }
+
+    pub fn set_adopted_apart(&self, share: &Name, is_apart: bool) -> Result<(), Refusal> {
+        self.edit_copies(|it| {
+            if is_apart { it.apart.insert(share.clone()) } else { it.apart.remove(share) }
         })
     }
 
@@ -116,10 +139,13 @@ impl Store<'_> {
     pub fn set_aside(&self, share: &Name) -> Result<(), Refusal> {
         self.require_in_reach(share)?;
         let (top, now) = (self.top(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let folder = top.join(share.as_str());
-        if folder.exists() && !self.own_names(share).is_another_groups() {
+        let folder = self.share(share);
+        if self.own_names(share).is_another_groups() {
+            groups::begin_anew(self.0, share).map_err(local)?;
+        } else if folder.exists() {
             // No share's name has a space.
-            let aside = top.join(format!("{share} set aside {}", now.as_millis()));
+            let name = folder.file_name().unwrap_or_default().display();
+            let aside = folder.with_file_name(format!("{name} set aside {}", now.as_millis()));
             tracing::warn!(%share, "has another owner now; its copy is in {}", aside.display());
             let versions = stored_versions(self.0, share)?;
             // First, as a kill in between would leave no names. An old tree has them already.
@@ -140,30 +166,7 @@ impl Store<'_> {
     pub fn link_aside(&self, share: &Name, root: Hash) -> io::Result<PathBuf> {
         let aside = self.top().join(format!("{share} set aside {root:.16}"));
         fs::create_dir_all(self.share(share))?;
-        let names = self.own_names(share);
-        let (own, store) = (HashSet::<PathBuf>::from_iter(names.list()?), names.store);
-        let mut waiting = vec![(store.clone(), aside.clone())];
-        while let Some((from, to)) = waiting.pop() {
-            deep::make_folders(&to)?;
-            for entry in deep::list(&from)? {
-                let (from, entry) = entry?;
-                if from.parent() == Some(&store) && !own.contains(&from) {
-                    continue;
-                }
-                let to = to.join(entry.file_name());
-                if entry.file_type()?.is_dir() {
-                    waiting.push((from, to));
-                } else if deep::look(&to).is_err() && deep::link(&from, &to).is_err() {
-                    // A file system may allow a file no further name, or no hard link at all.
-                    let draft = aside.join("draft");
-                    deep::at(&from, |from| fs::copy(from, &draft))?;
-                    durable::sync_path(&draft)?;
-                    deep::rename(&draft, &to)?;
-                }
-            }
-            durable::sync_folder(&deep::open(&to)?)?;
-        }
-        durable::sync_path(&self.top()).map(|()| aside)
+        link_all(&self.own_names(share).list()?, &aside, true).map(|()| aside)
     }
 
     fn copies(&self) -> Result<Copies, Refusal> {
@@ -178,7 +181,7 @@ impl Store<'_> {
         }
     }
 
-    fn top(&self) -> PathBuf {
+    pub fn top(&self) -> PathBuf {
         self.0.path().join(STORES)
     }
 }

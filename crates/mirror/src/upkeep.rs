@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::calls::{Gains, LONGEST_EXCHANGE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
+use crate::store::Store;
 use crate::turns::Turns;
 use crate::{LastPublished, Replicator, ShareRecords, WithdrawnList, blocking, while_awaited};
 
@@ -220,6 +221,9 @@ impl Replicator {
         (name, share): (Name, ShareId),
         check: Check,
     ) -> Result<bool, Refusal> {
+        if matches!(check, Check::Adopted { .. }) && !Store(&self.home).is_adopted_apart(&name)? {
+            return Ok(false);
+        }
         let (library, gains) = (self.library.clone(), Gains::default());
         // Only that one syncs files, and a prune should not wait long for a disk that hangs.
         let patience =

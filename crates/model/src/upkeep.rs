@@ -141,6 +141,11 @@ pub enum Check {
     Within { root: Hash, scope: Scope },
     /// It asks for no copy. The answer marks, by their paths, the files that fail [`Self::Readable`].
     Lacking { root: Hash, scope: Scope, except: Option<Scope> },
+    /// It asks for no copy. The answer marks the files in `scope` of the peer's newest version that lie in
+    /// the folders that it has shared. The mark of the top folder's path stands for those that have none.
+    Shared { scope: Scope },
+    /// The same for a folder that it has adopted as a second copy. It fails if there are no such files.
+    Adopted { scope: Scope },
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.
@@ -183,8 +188,7 @@ impl Leave {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromMirror {
     Holds(Held),
-    /// Their names, in the mirror's `HOME/mirrors`.
-    SetAside(Vec<String>),
+    SetAside(KeptFolders),
     /// Asks for a piece of the offered manifest. The answer is a frame of `()` and then the piece.
     Wants {
         offset: u64,
@@ -209,6 +213,15 @@ pub enum FromMirror {
     Lacks(Vec<u32>),
     Shares(Vec<Name>),
     LastWork(Box<LastWork>),
+}
+
+/// What a device keeps of a share, and no command deletes. Each is named as in its `HOME/mirrors`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptFolders {
+    /// Those with files that the group does not know.
+    pub set_aside: Vec<String>,
+    /// Those with the stores of other groups.
+    pub of_other_groups: Vec<String>,
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -28,7 +28,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.ok("admin", "remove", "nas", "--destroyed", "--transfer-to", "admin")
     words = "grant", "show", "--version", 1, "--to", "reader", "--reads", 10
     within(10, lambda: site.run("admin", *words).returncode == 0, 1)
-    need((site.home("mirror") / "mirrors/show/newest/cut").exists(), "the mirror has no copy")
+    need(any(site.home("mirror").glob("mirrors/show/*/??/*")), "the mirror has no copy")
     granted = site.run("admin", *words)
     return granted.returncode == 0, f"`grant --version 1`: {said(granted)}"
 

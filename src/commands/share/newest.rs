@@ -51,7 +51,7 @@ pub(super) async fn list(
         }
         bail!(Refusal::Unavailable(format!(
             "cannot list the backup's version of `{name}` ({error}), and `{peer}` holds later work; \
-             share a copy of `mirrors/{name}/newest` from its home with --allow-revert --delete-unseen"
+             share what `countdown mirror export` writes there with --allow-revert --delete-unseen"
         )));
     }
     let kept = client.kept_versions(name.clone()).await?;

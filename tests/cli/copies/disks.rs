@@ -60,7 +60,8 @@ fn a_mirror_gives_no_share_the_store_of_one_whose_name_differs_only_in_case() {
         admin mirror add reel --to peer-1 >&2 || true
         admin mirror add Reel --to peer-1 2>&1 || true
         admin unshare Reel >&2 || true
-        ls out/reel/newest || true; kill $!; wait"#;
+        "$program" --home homes/peer-1 mirror export reel exported >&2 || true
+        ls exported || true; kill $!; wait"#;
     let is_right = |said: String| {
         said.contains("peer-1 mirrors lone")
             && said.contains("only in case")

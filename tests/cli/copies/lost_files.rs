@@ -18,7 +18,11 @@ fn get_brings_all_but_the_file_that_no_running_peer_has() {
     cluster.restart("admin");
     let count =
         |folder: &str| names.iter().filter(|it| cluster.path(folder).join(it).exists()).count();
-    let has_the_rest = || (count("homes/peer-1/mirrors/reel/newest") == FRAMES - 1).then_some(());
+    let is_stored =
+        |name: &&String| cluster.object("peer-1", crate::common::noise(name, 9)).exists();
+    let has_failed = || cluster.admin().json("mirror list")[0]["state"] == "failing";
+    let has_the_rest =
+        || (names.iter().filter(is_stored).count() == FRAMES - 1 && has_failed()).then_some(());
     eventually("the mirror has the other frames", has_the_rest);
     let get = |folder| {
         let said = cluster.agent(1).refused(6, &format!("get {cap} {folder}"));

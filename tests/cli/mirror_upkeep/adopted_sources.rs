@@ -12,7 +12,7 @@ const WAITS: [&str; 2] =
     ["share reel --name reel --path shot --wait", "share reel --name reel --wait"];
 
 fn adopt(cluster: &Cluster, folder: &str) {
-    cluster.device("peer-1").ok(&format!("mirror adopt reel {folder}"));
+    cluster.device("peer-1").ok(&format!("mirror adopt reel {folder} --in-place"));
     cluster.admin().ok("mirror add reel --to peer-1");
 }
 
@@ -20,6 +20,36 @@ fn assert_outlives_its_folder(cluster: &Cluster) {
     let cap = cluster.grant(100);
     fs::remove_dir_all(cluster.path("reel/shot")).unwrap();
     assert_eq!(cluster.agent(1).ok(&format!("cat {cap} {FRAME}")), "frame");
+}
+
+#[test]
+fn mirror_add_fails_for_a_peer_that_has_adopted_the_shared_folder_unless_it_has_said_so() {
+    let cluster = Cluster::with(2, 1);
+    let (admin, add) = (cluster.admin(), "mirror add reel --to peer-1");
+    cluster.share(&[("plate", 10), ("shot/cut", 10)]);
+    admin.ok("owners reel --add peer-2");
+    cluster.device("peer-1").ok("mirror adopt reel reel");
+    for owner in ["admin", "peer-2"] {
+        let refusal = cluster.device(owner).refused(6, add);
+        assert!(refusal.contains("has adopted the shared files") && refusal.contains("--in-place"));
+    }
+    assert!(!cluster.object("peer-1", noise("plate", 10)).exists());
+    adopt(&cluster, "reel");
+
+    cluster.device("peer-1").ok("mirror adopt reel reel");
+    admin.ok("share reel --name reel --path shot --wait");
+    admin.refused(6, add);
+    admin.ok(&format!("{add} --path shot"));
+}
+
+#[test]
+fn mirror_add_takes_an_adopted_true_copy_and_stores_nothing() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 10)]);
+    shell(&cluster, "cp -a reel copy");
+    cluster.device("peer-1").ok("mirror adopt reel copy");
+    cluster.admin().ok("mirror add reel --to peer-1");
+    assert!(!cluster.object("peer-1", noise("plate", 10)).exists());
 }
 
 #[test]

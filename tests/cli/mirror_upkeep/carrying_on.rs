@@ -3,8 +3,7 @@
 use std::fs;
 
 use super::mirrored;
-use crate::common::{Cluster, Process, assert_same_folders, copy_folder, eventually, noise, write};
-use crate::full_disk::Disk;
+use crate::common::{Cluster, assert_same_folders, eventually, noise, write};
 use crate::true_copies::shell;
 
 #[test]
@@ -20,8 +19,8 @@ fn the_longest_paths_are_in_the_tree_and_are_pruned() {
     cluster.share(&[("a", 2), ("z", 2)]);
     admin.ok("share reel --name reel --wait");
     let list = "find . ! -type d ! -path './.countdown/*' -printf '%p %y %s\\n' | sort";
-    let tree = "homes/peer-1/mirrors/reel/newest";
-    shell(&cluster, &format!("test \"$(cd reel; {list})\" = \"$(cd {tree}; {list})\""));
+    cluster.device("peer-1").ok("mirror export reel out");
+    shell(&cluster, &format!("test \"$(cd reel; {list})\" = \"$(cd out; {list})\""));
 
     shell(&cluster, &format!("rm -r reel/{name}"));
     admin.ok("share reel --name reel --wait --allow-shrink");
@@ -67,27 +66,7 @@ fn a_mirror_carries_on_without_either_copy_of_its_own_records() {
     carry_on_without(3, &["titles/reel.json", "titles/reel.copy"]);
     assert_eq!(cluster.agent(1).bytes(&format!("cat {first} f")), noise("f", 1));
     carry_on_without(4, &["copies.json", "copies.copy"]);
-    assert_same_folders(&cluster.path("reel"), &cluster.path("homes/peer-1/mirrors/reel/newest"));
-}
-
-#[test]
-fn a_tree_that_was_left_between_two_versions_is_finished_though_the_next_never_comes() {
-    let cluster = mirrored(&[("a", 1), ("m/f", 1), ("z", 1)]);
-    let (admin, tree) = (cluster.admin(), cluster.path("homes/peer-1/mirrors/reel/newest"));
-    // The update stops at a folder that it cannot change, as it would at a kill.
-    cluster.stop("peer-1");
-    let stuck =
-        Disk::mount_as(&cluster, "-t tmpfs -o ro none", "homes/peer-1/mirrors/reel/newest/m");
-    let peer = Process::start(&mut stuck.command("peer-1", "serve"));
-    cluster.share_unmirrored(&[("a", 2), ("m/f", 2), ("z", 2)]);
-    eventually("it has begun", || (fs::read(tree.join("a")).ok()?.len() == 2).then_some(()));
-    drop((peer, stuck));
-    copy_folder(&cluster.path("reel"), &cluster.path("second"));
-    cluster.share_unmirrored(&[("never", 3)]);
-    cluster.stop("admin");
-    cluster.restart("peer-1");
-    admin.refused(6, "mirror verify reel");
-    assert_same_folders(&cluster.path("second"), &tree);
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
 }
 
 #[test]
@@ -122,6 +101,7 @@ fn a_mirror_that_does_not_answer_is_not_said_to_be_stopped() {
 fn an_adopted_folder_is_served_in_place_through_a_link_to_its_new_disk() {
     let cluster = Cluster::with(1, 0);
     ["reel/plate", "adopted/plate"].iter().for_each(|file| write(cluster.path(file), "plate"));
+    shell(&cluster, "touch -d yesterday adopted/plate");
     cluster.share(&[]);
     cluster.device("peer-1").ok("mirror adopt reel adopted");
     cluster.admin().ok("mirror add reel --to peer-1");
@@ -211,6 +191,7 @@ fn an_edit_of_one_adopted_file_leaves_an_equal_one_served() {
         for file in ["reel/a", "reel/b", "adopted/a", "adopted/b"] {
             write(cluster.path(file), "plate");
         }
+        shell(&cluster, "touch -d yesterday adopted/*");
         cluster.share(&[]);
         cluster.device("peer-1").ok("mirror adopt reel adopted");
         cluster.admin().ok("mirror add reel --to peer-1");

@@ -584,7 +584,7 @@ fn a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_pla
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     admin.ok("prune reel --keep 1");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} plate")), noise("plate", 100));
-    assert_same_folders(&cluster.path("work"), &cluster.path("homes/admin/mirrors/reel/newest"));
+    assert_same_folders(&cluster.path("work"), &cluster.export("admin", "reel"));
 }
 
 #[test]

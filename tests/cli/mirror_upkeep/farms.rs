@@ -178,15 +178,16 @@ fn a_mirror_that_publishes_during_a_wait_still_fetches_and_confirms_its_files() 
 }
 
 #[test]
-fn the_tree_takes_later_frames_though_one_is_lost() {
+fn an_export_has_later_frames_though_one_is_lost() {
     let cluster = farm(1);
-    let (admin, tree) = (cluster.admin(), cluster.path("homes/peer-1/mirrors/reel/newest"));
+    let admin = cluster.admin();
     cluster.stop("peer-1");
     admin.ok(&format!("{} --allow-unmirrored", render(&cluster, 1, "lost")));
     fs::remove_dir_all(cluster.path("job-1")).unwrap();
     cluster.restart("peer-1");
     for (job, frame) in [(2, "second"), (3, "third")] {
         admin.ok(&format!("{} --wait", render(&cluster, job, frame)));
+        let tree = cluster.export_what_is_there("peer-1", "reel");
         assert_eq!(fs::read_to_string(tree.join(format!("renders/sh{job}/1"))).unwrap(), frame);
     }
 }
@@ -234,8 +235,8 @@ fn a_small_change_to_a_large_file_costs_a_mirror_and_a_reader_few_reads_and_no_c
         admin.ok("share reel --name reel --wait");
         let cap = admin.ok(&format!("grant reel --to agent-1 --path cut --reads {reads}"));
         cluster.agent(1).ok(&format!("get {cap} copy --delete"));
-        for copy in ["copy/cut", "homes/peer-1/mirrors/reel/newest/cut"] {
-            assert!(fs::read(cluster.path(copy)).unwrap() == cut);
+        for copy in [cluster.path("copy/cut"), cluster.object("peer-1", cut)] {
+            assert!(fs::read(copy).unwrap() == cut);
         }
     };
     publish_and_get(&cut, 66);

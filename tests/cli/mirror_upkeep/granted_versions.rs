@@ -25,7 +25,7 @@ fn show() -> Cluster {
 }
 
 fn first_plates(cluster: &Cluster) -> String {
-    shell(cluster, "find homes/peer-1/mirrors -type f -size 100c")
+    shell(cluster, "find homes/peer-1/mirrors -type f -size 100c ! -path '*/.countdown-store/*'")
 }
 
 fn assert_plate_is_read(cluster: &Cluster, cap: &str) {
@@ -163,7 +163,7 @@ fn a_verification_repairs_a_granted_version_that_the_mirror_had_without_counting
     shell(&cluster, "cp -a homes/peer-1/library homes/peer-1/mirrors homes/peer-2");
     cluster.restart("peer-2");
     admin.ok("mirror add reel --to peer-2 --path plates");
-    let rot = "find homes/peer-2/mirrors -type f -size 100c -exec sh -c \
+    let rot = "find homes/peer-2/mirrors -type f -size 100c ! -path '*/.countdown-store/*' -exec sh -c \
                'cp -p $0 time; printf rot | dd of=$0 conv=notrunc; touch -r time $0' {} \\; -print";
     assert_ne!(shell(&cluster, rot), "");
     admin.ok("mirror verify reel");
@@ -232,6 +232,6 @@ fn an_old_version_that_came_late_does_not_pass_for_a_mirrors_latest_whole_one() 
     cluster.restart("peer-2");
     // It tries for some seconds, and so also prunes once it has a record of the newest version.
     admin.refused(6, "mirror add reel --to peer-2 --path plates");
-    let second = "find homes/peer-2/mirrors -type f -size 101c ! -path '*/newest/*'";
+    let second = "find homes/peer-2/mirrors -type f -size 101c -path '*/countdown-objects/*'";
     assert_ne!(shell(&cluster, second), "");
 }

@@ -12,7 +12,7 @@ use crate::common::{Cluster, MIB, Process, assert_same_folders, eventually, nois
 use crate::full_disk::Disk;
 
 #[test]
-fn further_copies_of_equal_bytes_and_empty_folders_count() {
+fn equal_bytes_count_once_and_empty_folders_only_as_names() {
     let cluster = Cluster::with(1, 0);
     let admin = cluster.admin();
     for number in 0..600 {
@@ -28,21 +28,11 @@ fn further_copies_of_equal_bytes_and_empty_folders_count() {
     admin.ok("mirror allow admin --bytes 2MiB --on peer-1");
     for share in ["folders", "frames"] {
         admin.ok(&format!("share {share} --name {share}"));
-        admin.ok(&format!("mirror add {share} --to peer-1 --no-wait"));
-        let row = eventually("the mirror has tried", || {
-            let row = admin.json(&format!("mirror list {share}"))[0].take();
-            (row["state"] == "failing" || row["state"] == "complete").then_some(row)
-        });
-        assert!(row["reason"].to_string().contains("mirror allow admin --bytes"), "{row}");
-        assert!(!cluster.path(format!("homes/peer-1/mirrors/{share}/newest")).exists());
-    }
-
-    admin.ok("mirror allow admin --bytes 7MiB --on peer-1");
-    for share in ["folders", "frames"] {
         admin.ok(&format!("mirror add {share} --to peer-1"));
-        let tree = cluster.path(format!("homes/peer-1/mirrors/{share}/newest"));
-        assert_same_folders(&cluster.path(share), &tree);
+        assert_same_folders(&cluster.path(share), &cluster.export("peer-1", share));
     }
+    let used = crate::true_copies::shell(&cluster, "du -sk homes/peer-1/mirrors | cut -f1");
+    assert!(used.trim().parse::<usize>().unwrap() << 10 <= 2 * MIB, "{used}");
 }
 
 #[test]

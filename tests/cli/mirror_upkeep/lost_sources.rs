@@ -127,7 +127,7 @@ fn a_mirror_of_one_folder_that_has_the_last_copy_can_be_added_again() {
     cluster.restart("peer-1");
     assert_ne!(admin.run("mirror add reel --to peer-1 --path sh01").code, 0);
     admin.ok("mirror add reel --to peer-1 --path sh010");
-    assert!(cluster.path("homes/peer-1/mirrors/reel/newest/sh010/plate").exists());
+    assert!(cluster.export("peer-1", "reel --path sh010").join("sh010/plate").exists());
     // No path that cannot be checked takes the place of one that is served.
     admin.refused(6, "mirror add reel --to peer-1 --path sh01");
     let cap = admin.ok("grant reel --path sh010 --to agent-1 --reads 10");
@@ -147,7 +147,7 @@ fn a_file_that_no_mirror_got_stops_only_a_prune_that_may_not_take_the_last_copy(
     assert!(old.exists());
     cluster.admin().ok("prune reel --keep 1 --last-copy");
     assert!(!old.exists());
-    let tree = cluster.path("homes/peer-1/mirrors/reel/newest");
+    let tree = cluster.export_what_is_there("peer-1", "reel --earlier-takes");
     assert!(!tree.join("contract").exists());
     assert_eq!(fs::read(tree.join("cut")).unwrap(), noise("cut", 20));
 }

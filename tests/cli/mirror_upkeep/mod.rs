@@ -3,6 +3,7 @@
 mod adopted_sources;
 mod carrying_on;
 mod earlier_versions;
+mod exports;
 mod farms;
 mod granted_versions;
 mod limits;
@@ -69,9 +70,9 @@ fn verify_succeeds_only_once_the_damage_that_it_finds_is_repaired() {
     assert_eq!(admin.ok("mirror verify reel"), "peer-1 holds reel whole");
     let is_repair = |it: Vec<u8>| it.len() == damaged.len() && it != damaged;
     assert!(trees().filter_map(|it| fs::read(it.unwrap().path()).ok()).any(is_repair));
-    let rot = "f=$(ls homes/peer-1/mirrors/reel/*/a/f | head -1); touch -r $f time; \
-               echo rot | dd of=$f conv=notrunc status=none; touch -r time $f";
-    shell(&cluster, rot);
+    let rot = "touch -r $f time; echo rot | dd of=$f conv=notrunc status=none; touch -r time $f";
+    let object = cluster.object("peer-1", noise("a/f", 3 * MIB));
+    shell(&cluster, &format!("f={}; {rot}", object.display()));
     let refusal = admin.refused(6, "mirror verify reel --on peer-1");
     assert!(refusal.contains("peer-1 keeps trying"), "{refusal}");
     assert_eq!(admin.json("mirror list")[0]["missing_files"], 1);

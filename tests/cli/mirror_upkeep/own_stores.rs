@@ -6,10 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use crate::common::{
     Cluster, MIB, Process, assert_same_folders, copy_folder, eventually, noise, write,
 };
-use crate::slow_disk::{compiled, preloaded};
+use crate::slow_disk::compiled;
 use crate::true_copies::shell;
-
-const TREE: &str = "homes/peer-1/mirrors/reel/newest";
 
 /// `peer-1` has two reels, which it fetched for a version that is no longer the newest.
 fn show() -> Cluster {
@@ -37,7 +35,7 @@ fn a_mirror_that_has_published_once_still_keeps_a_copy_of_its_own() {
     let cluster = show();
     let admin = cluster.admin();
     admin.ok("owners reel --add peer-1");
-    copy_folder(&cluster.path(TREE), &cluster.path("scratch"));
+    cluster.device("peer-1").ok("mirror export reel scratch");
     for folder in ["scratch", "reel"] {
         write(cluster.path(folder).join("fix"), "fix");
     }
@@ -45,7 +43,7 @@ fn a_mirror_that_has_published_once_still_keeps_a_copy_of_its_own() {
     write(cluster.path("reel/notes"), "day 3");
     admin.ok("share reel --name reel --wait --allow-revert");
     admin.ok("prune reel --keep 1");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
     let cap = cluster.grant(9);
     lose_publisher(&cluster);
     fs::remove_dir_all(cluster.path("scratch")).unwrap();
@@ -102,11 +100,11 @@ fn a_mirror_that_was_narrowed_and_pruned_can_be_widened_again() {
 fn a_note_of_damage_that_cannot_be_read_makes_every_file_suspect() {
     let cluster = show();
     cluster.stop("peer-1");
-    rot(&cluster.path(TREE).join("one/cut"));
+    rot(&cluster.object("peer-1", noise("one/cut", MIB)));
     write(cluster.path("homes/peer-1/library/shares/reel/withdrawn/emptied"), "");
     cluster.restart("peer-1");
     cluster.admin().ok("share reel --name reel --wait");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
 }
 
 #[test]
@@ -159,90 +157,10 @@ fn sharing_a_folder_of_an_earlier_version_leaves_that_version_its_files_in_the_s
     assert_served(&cluster, &cap);
 }
 
-#[test]
-fn a_mode_that_a_file_of_the_tree_gets_is_synced() {
-    let cluster = show();
-    cluster.stop("peer-1");
-    let body = r#"struct stat it; fstat(file, &it);
-        if (S_ISREG(it.st_mode) && it.st_mode & 0100) mkdir("synced", 0700);
-        return fdatasync(file);"#;
-    let mut serve = cluster.device("peer-1").command("serve");
-    let _peer = Process::start(serve.env("LD_PRELOAD", preloaded(&cluster, "fsync", body)));
-    shell(&cluster, "chmod +x reel/one/cut");
-    cluster.admin().ok("share reel --name reel --wait");
-    shell(&cluster, &format!("test -x {TREE}/one/cut; test -d synced"));
-}
-
-#[test]
-fn a_tree_that_was_moved_away_is_made_again_for_the_next_version() {
-    let cluster = show();
-    fs::rename(cluster.path(TREE), cluster.path("taken")).unwrap();
-    write(cluster.path("reel/notes"), "day 3");
-    cluster.admin().ok("share reel --name reel --wait");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
-}
-
-#[test]
-fn a_verification_mends_a_further_copy_of_equal_bytes_in_the_tree() {
-    let cluster = show();
-    shell(
-        &cluster,
-        "for n in 1 2; do cp reel/one/cut reel/hold$n; touch -d 200$n-01-01 reel/hold$n; done",
-    );
-    cluster.admin().ok("share reel --name reel --wait");
-    let sound = || cluster.path(TREE).join("hold2").metadata().unwrap().ino();
-    let before = sound();
-    rot(&cluster.path(TREE).join("hold1"));
-    cluster.admin().ok("mirror verify reel");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
-    assert_eq!(sound(), before);
-}
-
-#[test]
-fn the_background_pass_mends_a_further_copy_and_one_that_stands_in_for_a_link() {
-    for name in ["hold", "two/cut"] {
-        let cluster = show();
-        shell(&cluster, "cp reel/one/cut reel/hold; touch -d 2001-01-01 reel/hold");
-        cluster.admin().ok("share reel --name reel --wait");
-        cluster.stop("peer-1");
-        // What a disk without hard links would have.
-        shell(&cluster, &format!("cp -a {TREE}/two/cut copy; mv copy {TREE}/two/cut"));
-        let file = cluster.path(TREE).join(name);
-        rot(&file);
-        let _peer = serve_without_links(&cluster);
-        let sound = fs::read(cluster.path("reel").join(name)).unwrap();
-        eventually("it is mended", || (fs::read(&file).ok()? == sound).then_some(()));
-    }
-}
-
 fn serve_without_links(cluster: &Cluster) -> Process {
     let refuses = "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }";
     let mut serve = cluster.device("peer-1").command("serve");
     Process::start(serve.env("LD_PRELOAD", compiled(cluster, refuses)))
-}
-
-#[test]
-fn a_tree_of_copies_follows_files_of_one_size_and_time_that_swap_names() {
-    let cluster = Cluster::with(1, 0);
-    let admin = cluster.admin();
-    cluster.stop("peer-1");
-    let _peer = serve_without_links(&cluster);
-    ["f.1", "f.2", "f.3"].iter().for_each(|it| write(cluster.path("reel").join(it), it));
-    shell(&cluster, "touch -d 2001-01-01 reel/*");
-    cluster.share(&[]);
-    admin.ok("mirror add reel --to peer-1");
-    let same = || cluster.path(TREE).join("f.3").metadata().unwrap().ino();
-    let before = same();
-    // The second time, nothing says which version the tree shows, as after an upgrade.
-    for forget in ["true", "rm homes/peer-1/mirrors/reel/shows-*"] {
-        shell(&cluster, &format!("{forget}; cd reel; mv f.1 t; mv f.2 f.1; mv t f.2"));
-        admin.ok("share reel --name reel --wait");
-        assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
-        assert_eq!(same(), before);
-    }
-    rot(&cluster.path(TREE).join("f.3"));
-    admin.ok("mirror verify reel");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
 }
 
 #[test]
@@ -252,16 +170,11 @@ fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
     cluster.share(&[("cut", 100)]);
     write(cluster.path("disk/reel/newest/edit"), "the user's");
     shell(&cluster, "cp -a reel/cut disk/reel/cut; ln -s $PWD/disk homes/peer-1/mirrors");
-    assert!(admin.refused(6, "mirror add reel --to peer-1").contains("move it away"));
-    admin.ok("unshare reel");
-
-    shell(&cluster, "mv disk/reel/newest disk/reel/work; cp -a disk/reel before");
-    cluster.share(&[]);
+    shell(&cluster, "cp -a disk/reel before");
     admin.ok("mirror add reel --to peer-1");
     assert_eq!(cluster.path("disk/reel/cut").metadata().unwrap().nlink(), 1);
-    shell(&cluster, "for top in before disk/reel; do cp -a $top/work $top/draft; done");
+    shell(&cluster, "for top in before disk/reel; do cp -a $top/newest $top/draft; done");
     cluster.share(&[("more", 9)]);
-    // Its own tree is still its own without the objects.
     shell(&cluster, "mv disk/reel/countdown-objects gone");
     admin.ok("share reel --name reel --wait");
     admin.ok("prune reel --keep 1");
@@ -293,46 +206,23 @@ fn a_read_while_the_disk_is_away_does_not_outlast_its_return() {
 }
 
 #[test]
-fn a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link() {
-    let cluster = show();
-    cluster.stop("peer-1");
-    let refuses = "#include <errno.h>\nint symlink() { errno = ENOSPC; return -1; }";
-    let mut serve = cluster.device("peer-1").command("serve");
-    let _peer = Process::start(serve.env("LD_PRELOAD", compiled(&cluster, refuses)));
-    shell(&cluster, "echo new > reel/a; ln -s a reel/b; echo 'day 3' > reel/notes");
-    assert_eq!(cluster.admin().run("share reel --name reel --wait").code, 6);
-    shell(&cluster, &format!("grep -q new {TREE}/a && grep -q 'day 2' {TREE}/notes"));
-    shell(&cluster, "test -e homes/peer-1/mirrors/reel/updating-*");
-}
-
-#[test]
 fn a_store_that_release_0_4_pruned_down_to_its_tree_is_still_the_mirrors() {
     for line in ["share reel --name reel --wait", "unshare reel"] {
         let cluster = show();
+        cluster.stop("peer-1");
+        shell(&cluster, "rm -r homes/peer-1/mirrors/reel; mkdir homes/peer-1/mirrors/reel");
         shell(
             &cluster,
-            "cd homes/peer-1/mirrors/reel; rm -r .countdown-store shows-* countdown-objects",
+            "cp -a reel homes/peer-1/mirrors/reel/newest; rm -r homes/peer-1/mirrors/reel/newest/.countdown",
         );
+        let before =
+            cluster.path("homes/peer-1/mirrors/reel/newest/notes").metadata().unwrap().ino();
+        cluster.restart("peer-1");
         cluster.admin().ok(line);
-        assert_eq!(cluster.path(TREE).exists(), line != "unshare reel");
+        let object = cluster.object("peer-1", "day 2").metadata().ok().map(|it| it.ino());
+        assert_eq!(object, (line != "unshare reel").then_some(before));
+        assert_eq!(cluster.path("homes/peer-1/mirrors/reel").exists(), object.is_some());
     }
-}
-
-#[test]
-fn labels_that_a_copy_in_several_passes_has_left_are_not_believed() {
-    let cluster = show();
-    let (admin, store) = (cluster.admin(), "homes/peer-1/mirrors/reel");
-    let first = admin.json("versions reel")[1]["version"].as_str().unwrap().to_owned();
-    cluster.stop("admin");
-    cluster.share(&[("never", 9)]);
-    cluster.stop("peer-1");
-    shell(&cluster, &format!("cd {store}; touch updating-{first} shows-{first}"));
-    cluster.restart("peer-1");
-    admin.refused(6, "mirror verify reel");
-    assert!(cluster.path(TREE).join("notes").exists(), "the tree went back");
-    cluster.restart("admin");
-    admin.ok("share reel --name reel --wait");
-    assert_eq!(shell(&cluster, &format!("ls {store} | grep -c -e shows- -e updating-")), "1\n");
 }
 
 #[test]
@@ -388,8 +278,11 @@ fn old_store_behind_a_link() -> Cluster {
     cluster.stop("peer-1");
     shell(&cluster, "mv homes/peer-1/mirrors disk; ln -s $PWD/disk homes/peer-1/mirrors");
     shell(&cluster, "rm homes/peer-1/library/shares/reel/inventory");
-    let old = "cd disk/reel; label=$(echo shows-*); root=${label#shows-}; mkdir $root; cp -al newest/* $root";
-    shell(&cluster, &format!("{old}; rm -r .countdown-store countdown-objects shows-*"));
+    let root = cluster.admin().json("versions reel")[0]["version"].take();
+    let old = format!(
+        "cd disk/reel; cp -a ../../reel newest; rm -r newest/.countdown; cp -al newest {root}"
+    );
+    shell(&cluster, &format!("{old}; rm -r .countdown-store countdown-objects *.txt"));
     cluster
 }
 
@@ -408,9 +301,7 @@ fn a_users_folder_that_is_named_as_a_version_stays() {
         own("known to me");
         shell(&cluster, "ln -s $PWD/disk homes/peer-1/mirrors");
         if has_newest {
-            write(cluster.path("disk/reel/newest/work"), "own");
-            assert!(admin.refused(6, "mirror add reel --to peer-1").contains("move it away"));
-            shell(&cluster, "mv disk/reel/newest moved; test -f moved/work");
+            own("newest");
         }
         admin.ok("mirror add reel --to peer-1");
         own(&"b".repeat(64));
@@ -418,7 +309,7 @@ fn a_users_folder_that_is_named_as_a_version_stays() {
         admin.ok("prune reel --keep 1");
         admin.ok("unshare reel");
         assert_same_folders(&cluster.path("before"), &cluster.path("disk/reel"));
-        assert!(has_newest || shell(&cluster, "ls disk") == "reel\n", "a copy was set aside");
+        assert!(shell(&cluster, "ls disk") == "reel\n", "a copy was set aside");
     }
 }
 
@@ -430,7 +321,7 @@ fn a_store_of_release_0_4_behind_a_link_is_used_and_freed() {
     cluster.restart("peer-1");
     cluster.share(&[("notes", 9)]);
     admin.ok("prune reel --keep 1");
-    assert_eq!(cut.metadata().unwrap().ino(), before);
+    assert_eq!(cluster.object("peer-1", noise("one/cut", MIB)).metadata().unwrap().ino(), before);
     admin.ok("unshare reel");
     assert_eq!(shell(&cluster, "ls disk"), "");
 }
@@ -461,7 +352,7 @@ fn a_lone_tree_behind_a_link_is_set_aside_and_the_mirror_goes_on() {
     write(cluster.path("reel/notes"), "day 3");
     cluster.restart("peer-1");
     cluster.admin().ok("share reel --name reel --wait");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
     cluster.admin().ok("unshare reel");
     shell(&cluster, "mv disk/reel/'newest set aside '* aside; rmdir disk/reel");
     assert_same_folders(&cluster.path("before"), &cluster.path("aside"));
@@ -479,7 +370,7 @@ fn a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it()
     admin.ok("prune reel --keep 1");
     let refusal = admin.refused(6, "mirror add reel --to peer-2 --path two");
     assert!(refusal.contains("another device's"), "{refusal}");
-    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
 
     let cap = cluster.grant(9);
     lose_publisher(&cluster);
@@ -549,7 +440,7 @@ fn a_folder_that_a_link_leads_to_takes_one_share_and_outlasts_it() {
     assert!(admin.refused(6, "mirror add other --to peer-1").contains("another share's"));
     admin.ok("unshare reel");
     admin.ok("mirror add other --to peer-1");
-    assert_same_folders(&cluster.path("other"), &cluster.path("disk/newest"));
+    assert_same_folders(&cluster.path("other"), &cluster.export("peer-1", "other"));
 }
 
 #[test]
@@ -562,12 +453,12 @@ fn a_mirror_copies_what_it_lacks_from_a_folder_that_may_not_be_its_own() {
     shell(&cluster, "ln -s $PWD/disk homes/peer-1/mirrors; mv reel/cut away");
     cluster.restart("admin");
     cluster.admin().ok("mirror add reel --to peer-1");
-    assert_eq!(fs::read(cluster.path(TREE).join("cut")).unwrap(), noise("cut", 100));
+    assert_eq!(fs::read(cluster.export("peer-1", "reel").join("cut")).unwrap(), noise("cut", 100));
     assert_eq!(file.metadata().unwrap().nlink(), 1);
 }
 
 #[test]
-fn a_copy_of_the_tree_publishes_its_own_changes_and_undoes_no_later_work() {
+fn an_export_publishes_its_own_changes_and_undoes_no_later_work() {
     let cluster = Cluster::with(1, 0);
     let (admin, server) = (cluster.admin(), cluster.device("peer-1"));
     cluster.share(&[("a/cut", 10), ("a/old/deep/take", 11), ("b/notes", 12), ("b/spare", 13)]);
@@ -576,7 +467,7 @@ fn a_copy_of_the_tree_publishes_its_own_changes_and_undoes_no_later_work() {
     // The mirror looks only at `a` for this one.
     shell(&cluster, "rm -r reel/a/old; echo second > reel/a/cut");
     admin.ok("share reel --name reel --wait");
-    copy_folder(&cluster.path(TREE), &cluster.path("work"));
+    server.ok("mirror export reel work");
     shell(&cluster, "mkdir -p reel/a/old/deep; echo again > reel/a/old/deep/take");
     shell(&cluster, "echo third > reel/a/cut");
     admin.ok("share reel --name reel --wait");
@@ -584,5 +475,5 @@ fn a_copy_of_the_tree_publishes_its_own_changes_and_undoes_no_later_work() {
     shell(&cluster, "echo mine > work/b/notes; rm work/b/spare");
     server.ok("share work --name reel --wait");
     shell(&cluster, "cp -a work/b/notes reel/b/notes; rm reel/b/spare");
-    assert_same_folders(&cluster.path("reel"), &cluster.path("homes/admin/mirrors/reel/newest"));
+    assert_same_folders(&cluster.path("reel"), &cluster.export("admin", "reel"));
 }

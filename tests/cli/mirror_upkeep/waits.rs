@@ -96,9 +96,9 @@ fn a_wait_outlasts_the_pruning_of_its_version() {
 }
 
 #[test]
-fn a_wait_for_the_whole_share_mends_the_mirrors_tree() {
+fn a_wait_for_the_whole_share_mends_the_mirrors_copy() {
     let cluster = super::mirrored(&[("sh010/1", 10), ("sh020/1", 10)]);
-    let shown = cluster.path("homes/peer-1/mirrors/reel/newest/sh010/1");
+    let shown = cluster.object("peer-1", noise("sh010/1", 10));
     fs::remove_file(&shown).unwrap();
     write(cluster.path("reel/sh020/2"), "new");
     cluster.admin().ok("share reel --name reel --wait");

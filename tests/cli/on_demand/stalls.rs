@@ -98,7 +98,7 @@ fn a_read_does_not_wait_for_a_mirrors_own_copy_once_that_has_lost_the_publisher(
         ));
     };
     let await_copy = |peer: &str, frame: &str| {
-        let copy = cluster.path(format!("homes/{peer}/mirrors/reel/newest/{frame}"));
+        let copy = cluster.object(peer, noise(frame, 10));
         eventually(&format!("{peer} has the frame"), || fs::metadata(&copy).ok());
     };
     cut(1);

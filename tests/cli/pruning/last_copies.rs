@@ -13,7 +13,7 @@ use crate::slow_disk::preloaded;
 use crate::true_copies::shell;
 use crate::watching::in_namespace;
 
-const TREE: &str = "homes/peer-1/mirrors/reel/newest";
+const OBJECTS: &str = "homes/peer-1/mirrors/reel/countdown-objects";
 
 /// Two reels, which `peer-1` mirrors.
 fn show() -> Cluster {
@@ -101,7 +101,7 @@ fn a_dismissed_mirror_keeps_its_copy_when_it_runs_the_command_itself() {
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     let ran = cluster.device("peer-1").run("unshare reel");
     assert!(ran.code == 0 && ran.stderr.contains("its copy stays"), "{ran:?}");
-    assert!(has(&cluster, TREE, "one/cut"));
+    assert!(has(&cluster, OBJECTS, "one/cut"));
 }
 
 /// To the library this is as rot in the files, which leaves their sizes and times as they were.
@@ -121,7 +121,7 @@ fn unshare_reads_the_copy_that_it_counts_on() {
     cluster.admin().ok("share reel --name reel");
     cluster.stop("admin");
     cluster.admin().ok("unshare reel");
-    assert!(!cluster.path(TREE).exists(), "a publisher need not be serving");
+    assert!(!cluster.path(OBJECTS).exists(), "a publisher need not be serving");
 }
 
 #[test]
@@ -153,8 +153,8 @@ fn prune_reads_the_publishers_copy_before_it_frees_a_narrowed_mirror() {
 #[test]
 fn a_folder_that_a_mirror_has_adopted_is_a_copy_but_its_own_store_cannot_be_adopted() {
     let cluster = show();
-    let refusal = cluster.device("peer-1").refused(2, &format!("mirror adopt reel {TREE}"));
-    assert!(refusal.contains("cp -al"), "{refusal}");
+    let refusal = cluster.device("peer-1").refused(2, &format!("mirror adopt reel {OBJECTS}"));
+    assert!(refusal.contains("mirror export"), "{refusal}");
 
     crate::common::copy_folder(&cluster.path("reel"), &cluster.path("archive"));
     cluster.device("peer-2").ok("mirror adopt reel archive");
@@ -168,10 +168,10 @@ fn a_folder_that_a_mirror_has_adopted_is_a_copy_but_its_own_store_cannot_be_adop
 fn unshare_leaves_a_folder_in_its_store_that_an_earlier_release_let_another_share_adopt() {
     let cluster = show();
     let home = countdown_wire::Home::new(cluster.path("homes/peer-1"));
-    let adopted = cluster.path(TREE).canonicalize().unwrap();
+    let adopted = cluster.path(OBJECTS).canonicalize().unwrap();
     home.save("copies.json", &json!({"folders": {"renamed": adopted}})).unwrap();
     cluster.admin().ok("unshare reel");
-    assert!(has(&cluster, TREE, "one/cut"));
+    assert!(has(&cluster, OBJECTS, "one/cut"));
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn a_program_cannot_take_the_last_copy_unawares() {
     cluster.stop("peer-1");
     cluster.restart("peer-1");
     await_refusal_to_delete(&cluster);
-    assert!(has(&cluster, TREE, "one/cut"));
+    assert!(has(&cluster, OBJECTS, "one/cut"));
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn a_mirror_that_comes_late_to_an_unshare_keeps_what_has_become_the_last_copy() 
     cluster.restart("peer-1");
     await_refusal_to_delete(&cluster);
     cluster.admin().refused(2, "unshare reel");
-    assert!(has(&cluster, TREE, "one/cut"));
+    assert!(has(&cluster, OBJECTS, "one/cut"));
 
     cluster.admin().ok("unshare reel --last-copy");
     eventually("it has let go", || (cluster.admin().json("shares") == json!([])).then_some(()));
@@ -230,7 +230,7 @@ fn prune_frees_a_narrowed_mirror_only_of_files_that_are_somewhere_else() {
 
     fs::rename(cluster.path("away"), cluster.path("reel")).unwrap();
     admin.ok("prune reel --keep 1");
-    assert!(!has(&cluster, "homes/peer-1", "one/cut") && has(&cluster, TREE, "two/cut"));
+    assert!(!has(&cluster, "homes/peer-1", "one/cut") && has(&cluster, OBJECTS, "two/cut"));
 }
 
 #[test]
@@ -268,7 +268,7 @@ fn prune_gives_a_kept_version_the_good_copy_of_a_file_that_has_rotted() {
 fn the_store_of_another_device_is_neither_shared_nor_counted_on() {
     let cluster = show();
     let admin = cluster.admin();
-    assert!(admin.refused(2, &format!("share {TREE} --name reel")).contains("a mirror's own"));
+    assert!(admin.refused(2, &format!("share {OBJECTS} --name reel")).contains("a mirror's own"));
     // The shared folder has come to lie in a store, on a disk that a home links to.
     shell(&cluster, "mkdir -p disk/reel; cp -a reel disk/reel/newest");
     admin.ok("share disk/reel/newest --name reel --wait");
@@ -278,61 +278,46 @@ fn the_store_of_another_device_is_neither_shared_nor_counted_on() {
     admin.ok("unshare reel");
 }
 
-/// The publisher loses its folder, and shares the mirror's tree, which is mounted on `export`.
-fn share_the_tree(cluster: &Cluster) -> (Disk<'_>, Process) {
-    let export = Disk::mount_as(cluster, &format!("--bind {TREE}"), "export");
-    fs::remove_dir_all(cluster.path("reel")).unwrap();
-    cluster.stop("admin");
-    let publisher = Process::start(&mut export.command("admin", "serve --listen 127.0.0.1:0"));
-    assert_eq!(export.run("admin", "share export --name reel --wait").code, 0);
-    (export, publisher)
-}
+/// Mounts `$1` on `view` with sshfs, which talks to a local server through a pipe.
+const SSHFS: &str = r#"mkfifo pipe; mkdir view
+    sshfs() { /usr/lib/openssh/sftp-server <pipe | command sshfs -f -o passive ":$PWD/$1" view >pipe &
+        until [ -e view/one ]; do sleep 0.1; done; }"#;
 
 #[test]
-fn unshare_does_not_count_on_a_mirrors_tree_that_is_mounted_elsewhere() {
-    let cluster = show();
-    let (export, _publisher) = share_the_tree(&cluster);
-    let Ran { code, stderr, .. } = export.run("admin", "unshare reel");
-    assert!(code == 2 && stderr.contains("that mirror's own files"), "{stderr}");
-
-    // A mirror that was away makes the comparison itself.
-    cluster.stop("peer-1");
-    assert_eq!(export.run("admin", "unshare reel").code, 6);
-    cluster.restart("peer-1");
-    await_refusal_to_delete(&cluster);
-    assert!(has(&cluster, TREE, "one/cut"));
-}
-
-#[test]
-fn unshare_does_not_count_on_a_tree_whose_other_names_are_in_a_second_store() {
-    let cluster = show();
-    let copy =
-        "cd homes; cp -al peer-1/mirrors peer-2/; rm -r peer-2/mirrors/reel/.countdown-store/of-*";
-    shell(&cluster, copy);
-    cluster.admin().ok("mirror add reel --to peer-1 peer-2");
-    let (export, _publisher) = share_the_tree(&cluster);
-    let Ran { code, stderr, .. } = export.run("admin", "unshare reel");
-    assert!(code == 2 && stderr.contains("that mirror's own files"), "{stderr}");
-    assert!(has(&cluster, TREE, "one/cut"));
-}
-
-#[test]
-fn unshare_judges_a_bindfs_mount_by_the_folder_behind_it() {
-    let disguise = "--ctime-from-mtime --hide-hard-links";
-    for (behind, options, code) in
-        [("disk", "", 0), ("disk", disguise, 0), (TREE, "-r", 2), (TREE, disguise, 2)]
-    {
+fn unshare_counts_a_true_copy_on_a_fuse_mount_once_no_grant_is_live() {
+    for mount in ["sshfs disk", "bindfs --no-allow-other --ctime-from-mtime disk view"] {
         let cluster = show();
+        cluster.grant(9);
         cluster.stop("admin");
         let script = format!(
-            r#"mv reel disk; touch disk/*/cut; mkdir view
-            bindfs --no-allow-other {options} {behind} view; trap 'umount -l view' EXIT
-            "$@" share view --name reel --wait --settle 0 >&2; echo shared; "$@" unshare reel >&2"#
+            r#"mv reel disk; touch disk/*/cut; {SSHFS}; {mount}; trap 'umount -l view' EXIT
+            "$@" share view --name reel --wait --settle 0 >&2
+            "$@" unshare reel >&2 || echo refused; "$@" --json unshare reel --revoke"#
         );
         let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
-        assert!(ran.code == code && ran.stdout == b"shared\n", "{behind} {options}: {ran:?}");
-        assert_eq!(has(&cluster, "homes/peer-1", "one/cut"), code == 2);
+        let said = String::from_utf8_lossy(&ran.stdout);
+        let receipt = said.strip_prefix("refused\n").map(serde_json::from_str::<serde_json::Value>);
+        assert!(
+            ran.code == 0 && receipt.is_some_and(|it| it.unwrap()["revoked"] == 1),
+            "{mount}: {ran:?}"
+        );
+        assert!(!has(&cluster, "homes/peer-1", "one/cut"));
     }
+}
+
+#[test]
+fn unshare_does_not_count_on_a_mount_of_the_share_that_is_seen_through_sshfs() {
+    let cluster = show();
+    let cap = cluster.admin().ok("grant reel --to admin --reads 1000");
+    cluster.stop("admin");
+    let script = format!(
+        r#"rm -r reel; mkdir mnt; "$@" mount {cap} mnt >&2; trap 'umount -l view mnt' EXIT
+        {SSHFS}; sshfs mnt
+        "$@" share view --name reel --wait --settle 0 >&2; "$@" unshare reel --revoke >&2"#
+    );
+    let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+    assert!(ran.code == 2 && ran.stderr.contains("on a mount"), "{ran:?}");
+    assert!(has(&cluster, OBJECTS, "one/cut"));
 }
 
 #[test]
@@ -345,7 +330,7 @@ fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     admin.ok("share mnt --name reel --wait --settle 0");
     assert!(admin.refused(2, "unshare reel --revoke").contains("on a mount"));
-    assert!(has(&cluster, TREE, "one/cut"));
+    assert!(has(&cluster, OBJECTS, "one/cut"));
 }
 
 #[test]
@@ -375,7 +360,7 @@ fn prune_does_not_take_a_damaged_version_that_is_the_best_that_is_left() {
     cluster.stop("admin");
     cluster.share(&[("one/cut", 9), ("two/cut", 2 * MIB)]);
     cluster.stop("peer-1");
-    shell(&cluster, "rm -r reel homes/peer-1/mirrors/reel/newest/one");
+    shell(&cluster, "rm -r reel");
     fs::remove_file(cluster.object("peer-1", noise("one/cut", MIB))).unwrap();
     cluster.restart("peer-1");
     eventually("it has looked", || (admin.json("versions reel")[1]["mirrors"] == 0).then_some(()));
@@ -388,14 +373,15 @@ fn the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part()
     let (admin, artist) = (cluster.admin(), cluster.device("peer-2"));
     admin.ok("mirror add reel --to peer-2 --path one");
     admin.ok("owners reel --add peer-2");
-    shell(&cluster, "cp -a homes/peer-2/mirrors/reel/newest job; echo render > job/one/new");
+    artist.ok("mirror export reel job --path one");
+    shell(&cluster, "echo render > job/one/new");
     artist.ok("share job --name reel --path one --wait");
     artist.ok("owners reel --remove admin");
     let grant = "grant reel --to agent-1 --reads 9";
     let cap = artist.ok(grant);
     assert!(cluster.agent(1).bytes(&format!("cat {cap} two/cut")) == noise("two/cut", MIB));
 
-    shell(&cluster, &format!("cp -a {TREE} whole"));
+    cluster.device("peer-1").ok("mirror export reel whole");
     artist.ok("mirror remove reel --to peer-1");
     artist.refused(6, grant);
     artist.ok(&format!("{grant} --path one"));
@@ -409,12 +395,13 @@ fn the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part()
 }
 
 #[test]
-fn unshare_counts_on_hard_links_to_a_mirrors_files() {
+fn unshare_counts_on_an_export() {
     let cluster = show();
-    shell(&cluster, &format!("rm -r reel; cp -al {TREE} links"));
-    cluster.admin().ok("share links --name reel --wait");
+    shell(&cluster, "rm -r reel");
+    cluster.device("peer-1").ok("mirror export reel back");
+    cluster.admin().ok("share back --name reel --wait");
     cluster.admin().ok("unshare reel");
-    assert!(!has(&cluster, "homes", "one/cut") && has(&cluster, "links", "one/cut"));
+    assert!(!has(&cluster, "homes", "one/cut") && has(&cluster, "back", "one/cut"));
 }
 
 #[test]
@@ -457,7 +444,7 @@ fn prune_keeps_the_files_of_a_kept_version_that_the_library_has_forgotten() {
 }
 
 #[test]
-fn prune_frees_the_tree_of_a_mirror_that_has_become_the_publisher() {
+fn prune_frees_the_store_of_a_mirror_that_has_become_the_publisher() {
     let cluster = show();
     let server = cluster.device("peer-1");
     cluster.admin().ok("owners reel --add peer-1");
@@ -487,7 +474,7 @@ fn prune_leaves_a_mirror_that_has_published_its_copy_of_a_file_in_its_working_fo
 fn unshare_goes_by_the_bytes_of_a_folder_whose_files_were_touched() {
     let cluster = show();
     let admin = cluster.admin();
-    shell(&cluster, &format!("mv reel first; ln -s {TREE} reel"));
+    shell(&cluster, &format!("mv reel first; ln -s {OBJECTS} reel"));
     admin.refused(2, "unshare reel");
     shell(&cluster, "rm reel; cp -r first reel");
     write(cluster.path("reel/one/cut"), noise("recut", MIB));
@@ -547,7 +534,7 @@ fn the_check_of_an_unshare_does_not_cover_a_version_that_is_published_after_it()
     fs::remove_file(cluster.path("reel/rushes")).unwrap();
     runtime.block_on(client.delete(&cleared)).unwrap();
     await_refusal_to_delete(&cluster);
-    assert!(has(&cluster, TREE, "rushes"));
+    assert!(has(&cluster, OBJECTS, "rushes"));
 }
 
 #[test]
@@ -577,7 +564,7 @@ fn sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all
         }
         let Ran { code, stderr, .. } = cluster.admin().run(line);
         assert!(code == 0 && stderr.contains("`peer-1` had yet to delete"), "{stderr}");
-        assert!(has(&cluster, TREE, "one/cut"));
+        assert!(has(&cluster, OBJECTS, "one/cut"));
     }
 }
 
@@ -650,7 +637,8 @@ fn a_grant_needs_what_neither_a_part_publisher_nor_a_part_mirror_has() {
     admin.ok("mirror add reel --to peer-1 --path two/cut");
     admin.ok("mirror add reel --to peer-2 --path one");
     admin.ok("owners reel --add peer-2");
-    shell(&cluster, "cp -a homes/peer-2/mirrors/reel/newest job; echo render > job/one/new");
+    artist.ok("mirror export reel job --path one");
+    shell(&cluster, "echo render > job/one/new");
     artist.ok("share job --name reel --path one --wait");
     let grant = "grant reel --to agent-1 --reads 9";
     artist.ok(grant);

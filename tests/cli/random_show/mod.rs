@@ -28,7 +28,8 @@ use crate::common::{Cluster, Process, eventually, write};
 
 const SEEDS: Range<u64> = 0..2;
 const STEPS: usize = 150;
-const MIRROR: &str = "homes/peer-1/mirrors/reel/newest";
+/// Where the mirror exports its copy.
+const MIRROR: &str = "exported";
 /// The exit codes of a command that met an outage, or a file that had just been overwritten.
 const PASSING: [i32; 2] = [6, 7];
 
@@ -299,6 +300,10 @@ impl<'a> Show<'a> {
                 self.cluster.admin().run("share reel --name reel --allow-shrink");
             }
             self.restart_watches();
+            if copy == MIRROR {
+                fs::remove_dir_all(self.cluster.path(MIRROR)).ok();
+                self.cluster.device("peer-1").run(&format!("mirror export reel {MIRROR}"));
+            }
             let differences = self.differences(copy, &folder_counts);
             if differences != told {
                 eprintln!("{copy} still differs in {differences:?}");

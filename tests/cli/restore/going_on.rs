@@ -4,7 +4,7 @@ use std::fs::File;
 
 use super::Group;
 use super::sharing_again::{FIRST, SECOND, shell, with_a_share};
-use crate::common::{Device, Sandbox, copy_folder, eventually, write};
+use crate::common::{Device, Sandbox, eventually, write};
 use crate::hosts::{endpoints, start_grantors};
 use crate::reverts::assert_conflict;
 
@@ -196,7 +196,7 @@ fn a_mirrors_tree_is_shared_though_the_backups_version_was_pruned() {
 
     group.restore(" --trust-all", &[&mirror]);
     admin.ok("remove nas --destroyed --transfer-to admin");
-    copy_folder(&mirror.home.join("mirrors/reel/newest"), &sandbox.path("copy"));
+    mirror.ok("mirror export reel copy");
     let share = format!("{SECOND} --allow-revert");
     admin.refused(6, &share);
     let _serving = [admin.start("serve"), mirror.start("serve")];
@@ -271,7 +271,7 @@ fn a_mirror_that_missed_an_unshare_deletes_its_copy_only_when_that_is_repeated()
     eventually("the mirror has reported", || {
         admin.ok("mirror list reel").contains("unshare reel` again").then_some(())
     });
-    let copy = partner.home.join("mirrors/reel/newest/cut");
+    let copy = partner.home.join("mirrors/reel/countdown-objects");
     assert!(copy.exists());
     admin.ok("unshare reel");
     assert!(!copy.exists());

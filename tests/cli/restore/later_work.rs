@@ -236,7 +236,7 @@ fn the_work_of_an_owner_that_the_backup_lacks_is_named_before_and_after_it_is_se
     let _serving = [nas.start("serve"), peer.start("serve")];
     let row = reports(&admin).remove(0);
     assert!(row["reason"].to_string().contains("later work"), "{row}");
-    assert!(peer.home.join("mirrors/reel/newest/b").exists());
+    assert!(sandbox.export("peer", "reel").join("b").exists());
     nas.refused(6, "grant reel --to nas --reads 9");
 
     // The first owner knows nothing of that work, and shares what it has.

@@ -43,108 +43,171 @@ fn assert_store_outlasts_a_rehearsal(sandbox: &Sandbox, cap: &str) -> [Process; 
     shell(sandbox, "cp -a show trial");
     rehearser.ok("share trial --name show");
     rehearser.ok("prune show --keep 1");
-    rehearser.ok("unshare show");
-    shell(sandbox, "grep -rq 'first take' disk; test -e disk/show/newest/cut");
+    let refusal = rehearser.refused(6, "unshare show");
+    assert!(refusal.contains("if that group is gone for good"), "{refusal}");
+    shell(sandbox, "grep -rq 'first take' disk; ! ls -d disk/show/group-*");
     let [admin, partner] = ["admin", "partner"].map(|it| sandbox.device(it));
     let serving = [admin.start("serve"), partner.start("serve")];
     assert_eq!(partner.once_available(&format!("cat {cap} cut")).stdout, b"first take");
     serving
 }
 
-/// After a real restore, the mirror copies into its store and prunes it with no further step.
-fn assert_store_follows_a_restore(sandbox: &Sandbox, mut group: Group) {
+/// Deletes the folders of other groups that `mirror list` names.
+fn delete_other_groups(sandbox: &Sandbox) {
+    let row = sandbox.device("partner").json("mirror list show")[0].take();
+    for folder in row["other_groups"].as_array().unwrap_or_else(|| panic!("{row}")) {
+        fs::remove_dir_all(sandbox.path("disk").join(folder.as_str().unwrap())).unwrap();
+    }
+}
+
+/// After a real restore, the mirror has all its versions in a store of its own, and leaves the old one.
+fn assert_mirror_goes_on_after_a_restore(sandbox: &Sandbox, mut group: Group) {
     let [admin, partner] = ["admin", "partner"].map(|it| sandbox.device(it));
     group.restore(" --trust-all", &[&partner]);
+    let list =
+        "find disk/show/countdown-objects disk/show/.countdown-store -type f | sort | xargs cksum";
+    shell(sandbox, &format!("{list} > before"));
     let _serving = [admin.start("serve"), partner.start("serve")];
     write(sandbox.path("show/cut"), "third take");
     partner.ok(&format!("{SHOW} --wait"));
-    partner.ok("prune show --keep 1");
+    let cap = partner.ok("grant show --to partner --reads 9 --version 2");
+    let pruned = partner.run("prune show --keep 1");
+    assert!(pruned.code == 0 && pruned.stderr.contains("another group's copy"), "{pruned:?}");
+    shell(sandbox, &format!("{list} | cmp - before; grep -rq 'first take' disk"));
+
+    delete_other_groups(sandbox);
     shell(sandbox, "! grep -rq 'first take' disk");
+    assert_eq!(partner.once_available(&format!("cat {cap} cut")).stdout, b"second take");
+    partner.ok("mirror verify show");
+    partner.ok("unshare show --revoke");
+    shell(sandbox, "! grep -rq take disk");
 }
 
 #[test]
-fn a_store_behind_a_link_obeys_only_the_group_of_its_own_home() {
+fn a_store_behind_a_link_obeys_only_its_own_group() {
     let sandbox = Sandbox::new();
     let (group, _, cap) = with_a_linked_store(&sandbox);
     drop(assert_store_outlasts_a_rehearsal(&sandbox, &cap));
-    assert_store_follows_a_restore(&sandbox, group);
+    assert_mirror_goes_on_after_a_restore(&sandbox, group);
 }
 
-/// The store has last recorded its home at the place of the device `former`, or not at all.
-fn assert_store_stays_with_its_group(former: Option<&str>) {
-    let sandbox = Sandbox::new();
-    let (group, [admin, partner], cap) = with_a_linked_store(&sandbox);
-    shell(&sandbox, &format!("rm {HOME_MARK}"));
-    if let Some(former) = former.map(|it| sandbox.device(it)) {
-        let (home, place) = (admin.home.display(), former.home.display());
-        shell(&sandbox, &format!("mv -T {home} {place}"));
-        let serving = former.start("serve");
-        eventually("the home is recorded", || sandbox.path(HOME_MARK).exists().then_some(()));
-        partner.ok("mirror verify show");
-        drop(serving);
-        shell(&sandbox, &format!("mv -T {place} {home}"));
-    }
-    let serving = assert_store_outlasts_a_rehearsal(&sandbox, &cap);
-    partner.ok("mirror verify show");
-    drop(serving);
-    assert_store_follows_a_restore(&sandbox, group);
-}
-
-#[test]
-fn a_store_whose_recorded_home_is_gone_stays_with_its_group() {
-    assert_store_stays_with_its_group(Some("former"));
-}
-
-/// As on another machine.
-#[test]
-fn a_store_stays_with_its_group_though_a_copy_of_its_home_has_the_recorded_path() {
-    assert_store_stays_with_its_group(Some("rehearser"));
-}
-
+/// Also where the store's mark is deleted by hand.
 #[test]
 fn a_store_of_release_0_6_stays_with_its_group() {
-    assert_store_stays_with_its_group(None);
+    let sandbox = Sandbox::new();
+    let (group, _, cap) = with_a_linked_store(&sandbox);
+    shell(&sandbox, &format!("rm {HOME_MARK}"));
+    drop(assert_store_outlasts_a_rehearsal(&sandbox, &cap));
+    assert_mirror_goes_on_after_a_restore(&sandbox, group);
 }
 
 #[test]
-fn a_store_that_has_stayed_behind_in_a_real_restore_keeps_its_later_work_until_it_follows() {
+fn a_rehearsal_in_the_home_that_a_move_has_left_deletes_nothing() {
+    let sandbox = Sandbox::new();
+    let (_group, [admin, partner], cap) = with_a_linked_store(&sandbox);
+    let moved = sandbox.device("moved");
+    shell(
+        &sandbox,
+        &format!("cp -aT {} {}; cp -a show trial", admin.home.display(), moved.home.display()),
+    );
+    let _serving = [moved.start("serve"), partner.start("serve")];
+    partner.ok("mirror verify show");
+    let grantors = start_grantors(&sandbox, &admin, 151..154);
+    admin.ok(&format!(
+        "grantor restore backup {} --trust admin --leave-group",
+        endpoints(&grantors)
+    ));
+    admin.ok("share trial --name show");
+    admin.ok("prune show --keep 1");
+    partner.ok("mirror verify show");
+    assert_eq!(partner.once_available(&format!("cat {cap} cut")).stdout, b"first take");
+
+    // Its own store holds on to the files, so the real group names it.
+    assert!(partner.refused(6, "unshare show --revoke").contains("`mirrors/show/group-"));
+    delete_other_groups(&sandbox);
+    partner.once_available("unshare show");
+    shell(&sandbox, "! grep -rq take disk");
+}
+
+#[test]
+fn a_store_that_a_rehearsal_has_made_first_is_not_in_the_real_mirrors_way() {
+    let sandbox = Sandbox::new();
+    let (_group, [admin, partner], serving) = with_a_share(&sandbox);
+    drop(serving);
+    let rehearsal = "0".repeat(32);
+    shell(&sandbox, &format!("mkdir disk; ln -sT $PWD/disk {}/mirrors", admin.home.display()));
+    write(sandbox.path(HOME_MARK), format!("{rehearsal} 1 /gone"));
+    write(sandbox.path("disk/show/countdown-objects/00/00"), "rehearsed");
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    write(sandbox.path("show/cut"), "first take");
+    partner.ok(SHOW);
+    admin.ok("mirror allow partner");
+    partner.ok("mirror add show --to admin");
+    delete_other_groups(&sandbox);
+    assert_eq!(fs::read(sandbox.export("admin", "show").join("cut")).unwrap(), b"first take");
+}
+
+#[test]
+fn a_dismissed_mirror_whose_home_was_put_back_uses_its_files_after_a_restore() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], _) = with_a_linked_store(&sandbox);
+    partner.ok("mirror remove show --to admin");
+    group.back_up();
+    shell(&sandbox, &format!("mv {0} lost; cp -a lost {0}; rm -r lost", admin.home.display()));
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    partner.ok(SHOW);
+    fs::remove_file(sandbox.path("show/cut")).unwrap();
+    partner.ok("mirror add show --to admin");
+}
+
+#[test]
+fn later_work_outlasts_the_old_store() {
     let sandbox = Sandbox::new();
     let (mut group, [admin, partner], _) = with_a_linked_store(&sandbox);
     let serving = [admin.start("serve"), partner.start("serve")];
     write(sandbox.path("show/later"), "later work");
     partner.ok(&format!("{SHOW} --wait"));
     drop(serving);
-    shell(&sandbox, &format!("rm {HOME_MARK} show/later"));
+    shell(&sandbox, "rm show/later");
     group.restore(" --trust-all", &[&partner]);
     let _serving = [admin.start("serve"), partner.start("serve")];
     let list = || partner.ok("mirror list show");
     eventually("the later work is named", || list().contains("later work").then_some(()));
-    partner.ok(&format!("{SHOW} --allow-revert --delete-unseen --without partner"));
-    partner.run("prune show --keep 1");
-    eventually("the way out is named", || list().contains(HOME_MARK).then_some(()));
-
-    shell(&sandbox, &format!("rm {HOME_MARK}"));
-    partner.ok(&format!("{SHOW} --wait"));
+    assert!(!list().contains("delete"), "the copy is not yet whole");
+    partner.ok(&format!("{SHOW} --allow-revert --delete-unseen --without partner --wait"));
     partner.ok("prune show --keep 1");
-    shell(
-        &sandbox,
-        "grep -rq 'later work' disk/'show set aside '*; ! grep -rq 'first take' disk/show",
-    );
+    delete_other_groups(&sandbox);
+    shell(&sandbox, "grep -q 'later work' disk/'show set aside '*/newest/later");
+    shell(&sandbox, "! grep -rq 'first take' disk/show");
 }
 
 #[test]
-fn an_unshare_fails_until_a_store_that_has_stayed_behind_is_deleted() {
-    let sandbox = Sandbox::new();
-    let (mut group, [admin, partner], _) = with_a_linked_store(&sandbox);
-    shell(&sandbox, &format!("rm {HOME_MARK}"));
-    group.restore(" --trust-all", &[&partner]);
-    let _serving = [admin.start("serve"), partner.start("serve")];
-    partner.ok(&format!("{SHOW} --allow-unmirrored"));
-    let refusal = partner.refused(6, "unshare show");
-    assert!(refusal.contains(HOME_MARK), "{refusal}");
-    shell(&sandbox, &format!("rm {HOME_MARK}"));
-    partner.once_available("unshare show");
-    shell(&sandbox, "! grep -rq 'second take' disk");
+fn an_unshare_fails_while_a_store_from_before_the_restore_remains() {
+    for is_appointed in [true, false] {
+        let sandbox = Sandbox::new();
+        let (mut group, [admin, partner], _) = with_a_linked_store(&sandbox);
+        if !is_appointed {
+            // As in a backup of release 0.6, which forgot the mirrors of an ended share.
+            partner.ok("mirror remove show --to admin");
+            group.back_up();
+            let stores = admin.home.join("mirrors").display().to_string();
+            shell(&sandbox, &format!("rm {stores}; mv disk {stores}; ln -s {stores} disk"));
+        }
+        group.restore(" --trust-all", &[&partner]);
+        let _serving = [admin.start("serve"), partner.start("serve")];
+        partner.ok(&format!("{SHOW} --allow-unmirrored"));
+        let refusal = partner.refused(6, "unshare show");
+        assert!(refusal.contains("`mirrors/show/countdown-objects`"), "{refusal}");
+        let listed = partner.run("mirror list show");
+        assert!(
+            format!("{}{}", String::from_utf8_lossy(&listed.stdout), listed.stderr)
+                .contains("another group's")
+        );
+        shell(&sandbox, "rm -r disk/show/countdown-objects disk/show/.countdown-store");
+        assert_eq!(partner.once_available("unshare show").code, 0);
+        shell(&sandbox, "! grep -rq take disk/");
+    }
 }
 
 #[test]

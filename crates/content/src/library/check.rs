@@ -108,6 +108,12 @@ impl Library {
         let store = self.layout.share_dir(name).store();
         let root = match check {
             Check::Store => return has_files(&store).then(FileMarks::new),
+            Check::Shared { scope } => return self.marks_in_place(share, scope, false, goes_on),
+            Check::Adopted { scope } => {
+                return self
+                    .marks_in_place(share, scope, true, goes_on)
+                    .filter(|it| !it.is_empty());
+            }
             Check::Within { root, scope } => {
                 let is_within = self.catalog(share, *root).and_then(|it| it.is_within(scope));
                 return is_within.ok()?.then(FileMarks::new);

@@ -20,6 +20,7 @@
 //! bound/ID-ROOT                the NAME that serves this version of this share
 //! bound/ID-newest              the newest of those roots
 //! ../mirrors/NAME/             the store: what this device has fetched of NAME as a mirror
+//! ../stores/NAME               names a folder in that one, if that is the store instead
 //! ```
 
 use std::collections::{HashMap, HashSet};
@@ -31,9 +32,9 @@ use std::sync::Arc;
 use countdown_model::{Hash, Name, ShareId};
 use parking_lot::Mutex;
 
-use super::LibraryError;
 use super::inventory::Inventory;
 use super::small_files::{is_draft, names_in, read, remove, write};
+use super::{Library, LibraryError};
 use crate::codec::Format;
 
 const KEY: Format = Format { magic: *b"CNTDNKEY", version: 1 };
@@ -60,7 +61,8 @@ pub(super) struct Packs {
 
 pub(super) struct Layout {
     dir: PathBuf,
-    stores: PathBuf,
+    /// The folder above the library's name.
+    home: Arc<Path>,
     inventories: Mutex<HashMap<Name, Arc<Inventory>>>,
 }
 
@@ -70,7 +72,7 @@ pub(super) struct ShareDir {
     pub name: Name,
     pub dir: PathBuf,
     pub inventory: Arc<Inventory>,
-    store: PathBuf,
+    home: Arc<Path>,
 }
 
 impl Layout {
@@ -78,10 +80,10 @@ impl Layout {
         create_dir(&dir.join("shares"))?;
         create_dir(&dir.join("bound"))?;
         // Beside the library's name, as either may be a link to another disk.
-        let stores = std::path::absolute(dir).map_err(LibraryError::store(dir))?;
-        let stores = stores.with_file_name(STORES);
+        let home = std::path::absolute(dir).map_err(LibraryError::store(dir))?;
+        let home = home.with_file_name("").into();
         let dir = dir.canonicalize().map_err(LibraryError::store(dir))?;
-        Ok(Self { dir, stores, inventories: Mutex::default() })
+        Ok(Self { dir, home, inventories: Mutex::default() })
     }
 
     pub fn lies_within(&self, folder: &Path) -> bool {
@@ -104,12 +106,12 @@ impl Layout {
         let dir = self.dir.join("shares").join(name.as_str());
         let new = || Arc::new(Inventory::new(dir.join("inventory")));
         let inventory = self.inventories.lock().entry(name.clone()).or_insert_with(new).clone();
-        ShareDir { name: name.clone(), dir, inventory, store: self.stores.join(name.as_str()) }
+        ShareDir { name: name.clone(), dir, inventory, home: self.home.clone() }
     }
 
     /// The folder of all shares' stores, as it is now reached without links.
     pub fn stores(&self) -> PathBuf {
-        resolved(&self.stores)
+        resolved(&self.home.join(STORES))
     }
 
     pub fn share_dirs(&self) -> Result<Vec<ShareDir>, LibraryError> {
@@ -197,7 +199,7 @@ impl ShareDir {
 
     /// The share's store, as it is now reached without links.
     pub fn store(&self) -> PathBuf {
-        resolved(&self.store)
+        resolved(&Library::store_in(&self.home, &self.name))
     }
 
     /// Has the inventory show what other processes have done.
@@ -310,6 +312,20 @@ impl ShareDir {
 
     pub fn set_latest(&self, root: Hash) -> Result<(), LibraryError> {
         write(&self.dir.join("latest"), &POINTER, &root.0)
+    }
+}
+
+impl Library {
+    /// The store that `home` uses for the share `name`. It need not exist.
+    pub fn store_in(home: &Path, name: &Name) -> PathBuf {
+        let place = home.join(STORES).join(name.as_str());
+        let choice = fs::read_to_string(Self::store_choice(home, name)).unwrap_or_default();
+        if choice.is_empty() { place } else { place.join(choice) }
+    }
+
+    /// The file that names that store, if it is a folder inside `mirrors/NAME`.
+    pub fn store_choice(home: &Path, name: &Name) -> PathBuf {
+        home.join("stores").join(name.as_str())
     }
 }
 

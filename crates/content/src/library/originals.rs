@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use countdown_host::mounts::Fronts;
-use countdown_model::SharePath;
-use countdown_model::upkeep::Original;
+use countdown_model::upkeep::{FileMarks, Original};
+use countdown_model::{Scope, ShareId, SharePath};
 
 use super::adopting::in_folder;
 use super::copy::{FileCopy, is_gone};
 use super::disk::Tree;
 use super::lacking::{Files, Mirrored};
-use super::marks;
+use super::{Library, marks};
 
 /// What the shared `folder` has of each of `files`. It waits for the disk.
 pub fn originals_in(folder: &Path, files: &Files) -> Vec<Original> {
@@ -29,6 +29,33 @@ pub fn originals_in(folder: &Path, files: &Files) -> Vec<Original> {
         (&it.item.path, mark.map_or(Original::Unmarked, Original::Marked))
     }));
     files.iter().map(|(path, _)| marked.get(path).copied().unwrap_or(Original::Absent)).collect()
+}
+
+impl Library {
+    /// The answer to [`countdown_model::upkeep::Check::Shared`], or to its twin if `is_adopted`.
+    pub(super) fn marks_in_place(
+        &self,
+        share: ShareId,
+        scope: &Scope,
+        is_adopted: bool,
+        goes_on: impl Fn() -> bool,
+    ) -> Option<FileMarks> {
+        let version = self.bound_version(share, self.layout.newest(share).ok()??).ok()?;
+        let (share_dir, fronts, mut all) = (&version.share_dir, Fronts::read(), FileMarks::new());
+        let store = share_dir.refresh().ok().map(|()| share_dir.store())?;
+        for file in version.files(0, |path, _| scope.reveals(path)) {
+            let (path, entry, own) = file.ok().filter(|_| goes_on())?;
+            let copy = if is_adopted { share_dir.inventory.get(entry) } else { own };
+            let copy = copy.filter(|it| scope.covers(&path) && !it.is_within(&store, &[]));
+            // The inventory names only one of several equal files.
+            let at_own_path = copy.as_ref().and_then(FileCopy::at_own_path);
+            for file in copy.iter().chain(&at_own_path).flat_map(|it| it.open(&path)) {
+                let unmarked = || marks::of_path(&SharePath::root());
+                all.insert(marks::of_file(&file, &fronts).unwrap_or_else(unmarked));
+            }
+        }
+        Some(all)
+    }
 }
 
 impl Mirrored<'_> {

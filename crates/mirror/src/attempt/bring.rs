@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use super::Attempt;
 use crate::allowance::{Allowance, HoleGuard};
 use crate::holding::Holding;
+use crate::names::Names;
 use crate::{WithdrawnList, blocking, local, manifests, unasked};
 
 /// A download takes several times the memory of its list, so a long list is fetched in parts.
@@ -33,9 +34,7 @@ impl Attempt<'_> {
             found = self.look(root, scope, reads).await?;
         }
         let (mut lacking, paths) = (found.ok_or_else(unreadable_record)?, scope.clone());
-        let group = self.replicator.client.group().roster().group;
-        let number = (group, self.appointment.target.version_number);
-        if is_newest && !self.work(move |it| it.take_as_newest(root, number, &paths)).await? {
+        if is_newest && !self.take_as_newest(paths).await? {
             lacking = self.look(root, scope, reads).await?.ok_or_else(unreadable_record)?;
         }
         if is_newest {
@@ -50,6 +49,20 @@ impl Attempt<'_> {
         let stored = self.store(version, lacking).await;
         let left = self.survey(root, scope, false).await?.ok_or_else(unreadable_record)?;
         stored.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
+    }
+
+    /// See [`Holding::take_as_newest`]. The store gets the version's names too.
+    async fn take_as_newest(&self, scope: Scope) -> Result<bool, Refusal> {
+        let Appointment { newest: Version { root, .. }, target, .. } = *self.appointment;
+        let number = (self.replicator.client.group().roster().group, target.version_number);
+        let room = Allowance::new(&self.share.home, self.appointment).room();
+        self.work(move |it| {
+            let is_sound = it.take_as_newest(root, &scope)?;
+            Names(&it.own).add(it.share, root, &room);
+            Names(&it.own).set_number(root, number);
+            Ok(is_sound)
+        })
+        .await
     }
 
     /// Brings just those of `files` that the newest version has, and reports nothing. If the copy

@@ -20,9 +20,8 @@ use self::caps::HeldCap;
 use crate::gc::{self, Freed, Freeing};
 use crate::holding::{Holding, LocalShare};
 use crate::names::Names;
-use crate::store::Store;
 use crate::tended::{Ended, Memory};
-use crate::{Replicator, ShareRecords, later_work, local};
+use crate::{Replicator, ShareRecords, groups, later_work};
 
 pub(crate) struct Attempt<'a> {
     replicator: &'a Replicator,
@@ -130,9 +129,8 @@ impl<'a> Attempt<'a> {
         if *ended {
             let client = &self.replicator.client;
             crate::later_work::require_unshared_since_restore(client, self.appointment).await?;
-            let own = Store(&self.share.home).own_names(share);
-            crate::blocking(move || own.require_own_group()).await.map_err(local)?;
-            return gc::require_all_gone(self.appointment, self.prune().await?);
+            gc::require_all_gone(self.appointment, self.prune().await?)?;
+            return self.work(|it| groups::require_no_other(&it.share.home, &it.share.name)).await;
         }
         self.prepare().await?;
         if let Err(refusal) = self.require_not_ahead().await {
@@ -141,7 +139,9 @@ impl<'a> Attempt<'a> {
             return self.tend_earlier((false, false), moved_on).await.and(Err(refusal));
         }
         // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
-        self.prune().await.ok();
+        if let Ok(Some(freeing)) = self.freeing().await {
+            freeing.prune_before_copying().await.ok();
+        }
         self.find_caps().await?;
         let mut copied = self.copy_newest().await;
         while matches!(copied, Err(Refusal::LocalFault(_))) && self.make_room().await? {

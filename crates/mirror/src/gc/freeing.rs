@@ -7,7 +7,7 @@ use countdown_client::Client;
 use countdown_content::{FileEntry, Hashes, Manifest};
 use countdown_model::mirror::Appointment;
 use countdown_model::upkeep::{Check, FileMarks, Leave};
-use countdown_model::{Refusal, Scope};
+use countdown_model::{Hash, Refusal, Scope};
 
 use super::pruning::{Pruning, find_granted};
 use super::sweep::{Freed, Granted};
@@ -63,6 +63,14 @@ impl<'a> Freeing<'a> {
         Ok(freed)
     }
 
+    /// Keeps the latest whole version, though the publisher has the newest. That may be lost before it is copied.
+    pub async fn prune_before_copying(&self) -> Result<(), Refusal> {
+        let given = Some(self.permits.given(self.appointment)).filter(|it| *it == Leave::LastCopy);
+        let freed = self.prune_with(given.unwrap_or(Leave::None), None).await?;
+        self.permits.note_missing_manifests(self.appointment.share_id, &freed.missing_manifests);
+        Ok(())
+    }
+
     /// For a disk that has no room for both the newest version, whose `manifest` this is, and one that
     /// was pruned. False if nothing went.
     ///
@@ -77,11 +85,13 @@ impl<'a> Freeing<'a> {
         let files = Vec::from_iter(manifest.entries(scope).filter_map(|(_, it)| it.kind.file()));
         let (appointment, mut coming) = (self.appointment.clone(), Hashes::default());
         coming.extend(files.iter().map(|it| it.hash));
+        let kept = self.client.kept_versions(share.clone()).await?;
+        let kept = Vec::from_iter(kept.iter().map(|it| it.root));
         if matches!(leave, Leave::Elsewhere(_))
             && *is_deliberate
             && !self
                 .share
-                .work(drop, move |it| could_fit(it, &appointment, &files, is_stored))
+                .work(drop, move |it| could_fit(it, &appointment, (&files, &kept), is_stored))
                 .await?
         {
             tracing::warn!(%share, "keeps its copy, as the newest version would not fit without it");
@@ -144,11 +154,11 @@ pub(crate) fn require_all_gone(appointment: &Appointment, freed: Freed) -> Resul
 }
 
 /// False if those of the newest version's `files` that the mirror lacks pass the disk or the owner's
-/// limit, even with all gone that may go.
+/// limit, even with all gone that the `kept` versions do not have.
 fn could_fit(
     Holding { share, mirrored, own, .. }: &Holding,
     appointment: &Appointment,
-    files: &[FileEntry],
+    (files, kept): (&[FileEntry], &[Hash]),
     is_stored: bool,
 ) -> Result<bool, Refusal> {
     // It has yet to see what it would take from such a folder.
@@ -160,10 +170,14 @@ fn could_fit(
         files.iter().filter(|it| !is_stored || !mirrored.place_of(**it).is_some_and(|it| it.1));
     let wanted =
         densest_by_hash(lacking).into_values().map(without_holes).fold(0, u64::saturating_add);
-    let (objects, mut spare) = (own.objects(), HashMap::new());
+    let (mut needed, mut spare) = (Hashes::default(), HashMap::new());
+    let is_recorded = |root: &Hash| share.library.catalog(share.id, *root).is_ok();
+    let kept = Vec::from_iter(kept.iter().copied().filter(is_recorded));
+    share.library.add_hashes(&share.name, &kept, &appointment.scope, &mut needed)?;
     own.walk(|path, found| {
         let bytes = spare.entry(found.ino()).or_insert(found.blocks() * 512);
-        if is_stored && path.starts_with(&objects) && path.extension().is_none() {
+        let hash = path.file_name().and_then(|it| it.to_str()?.parse().ok());
+        if is_stored && hash.is_some_and(|it| needed.contains(it)) {
             *bytes = 0;
         }
         Ok(true)

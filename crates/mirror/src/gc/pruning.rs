@@ -16,13 +16,13 @@ use super::sweep::{Freed, Granted, Wants};
 use crate::holding::LocalShare;
 use crate::manifests::MAX_MANIFEST_READS;
 use crate::store::Store;
-use crate::{blocking, local, plan};
+use crate::{ShareRecords, blocking, local, plan};
 
 const LOCKS: &str = "publishing";
 
 /// Deletes what this device has only for versions of the share that are not kept, as far as
 /// `leave` allows. `scope` is what it should hold. Safe to kill and to repeat.
-/// [`crate::ShareRecords::record`] comes first.
+/// [`ShareRecords::record`] comes first.
 pub async fn prune(
     client: &Client,
     home: &Home,
@@ -35,6 +35,7 @@ pub async fn prune(
     for cap in client.copy_holdings(id).await? {
         client.revoke(cap.id).await?;
     }
+    ShareRecords::new(home).follow_group(name).await?;
     let share = &LocalShare { home: home.clone(), library, name: name.clone(), id };
     let granted = find_granted(client, share).await?;
     Pruning { client, share, scope, coming: None, granted }.run(leave, || None).await

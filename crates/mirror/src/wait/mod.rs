@@ -3,6 +3,7 @@
 mod copies;
 mod files;
 mod nudging;
+mod originals;
 mod reports;
 
 use countdown_client::Client;
@@ -12,6 +13,7 @@ use futures::future::join_all;
 
 pub use self::files::{Awaited, find_unmirrored, wait_for_files};
 pub use self::nudging::{nudge, unreached};
+pub use self::originals::require_second_copies;
 use self::reports::Reports;
 pub(crate) use self::reports::SILENCE_LIMIT;
 use crate::upkeep::has_pruned;

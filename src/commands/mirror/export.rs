@@ -9,7 +9,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::share::hashing;
+use crate::commands::share::hashing;
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::output::{Output, counted};
