@@ -67,7 +67,8 @@ fn a_storage_server_is_lost() {
     nas.ok("share reel --name reel");
 
     let guide = include_str!("../../docs/guides/server-is-lost.md");
-    let printed = follow(&cluster, guide, &["admin", "admin", "admin", "new-nas", "admin"]);
+    let (loss, replacement) = guide.split_once("On the new machine, fetch").unwrap();
+    let printed = follow(&cluster, loss, &["admin", "admin", "admin", "new-nas", "admin"]);
     assert!(printed.contains("`countdown grant reel --version 1`"), "{printed}");
     let (admin, agent) = (cluster.admin(), cluster.agent(1));
     let cap = &agent.json("caps")[0]["id"];
@@ -80,8 +81,14 @@ fn a_storage_server_is_lost() {
     admin.refused(3, "grant reel --to agent-1 --reads 5 --version 3");
     admin.refused(3, "grant reel --to agent-1 --reads 5 --version 1 --path g");
     admin.ok(&format!("grant reel --to agent-1 --reads 5 --version {}", first.as_str().unwrap()));
-    assert!(printed.ends_with("admin\nnas\n"), "{printed}");
-    cluster.device("new-nas").ok("share reel --name reel");
+    assert!(printed.ends_with("admin\nnas\nadmin will mirror for nas\n"), "{printed}");
+
+    follow(&cluster, replacement, &["new-nas"]);
+    let nas = cluster.device("new-nas");
+    let _serving = nas.start("serve");
+    nas.ok("receive reel");
+    nas.ok("mirror add reel --to admin");
+    assert_same_folders(&cluster.path("out"), &cluster.export("admin", "reel"));
 }
 
 #[test]
