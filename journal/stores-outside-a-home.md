@@ -47,8 +47,8 @@ Now nobody asks. In any other group than the store's, a device links the objects
 
 A name that has passed to another owner gets an empty store, since links would have served the first owner's files.
 
-The same report mends [a copy whose appointment the backup lacks](bugs/backup-of-0-6-forgets-a-waiting-unshare.md). The home records that a store is from an earlier group and that this one has never used it. `unshare` in a restored group asks every serving peer, deletes nothing, and exits with 6.
+The same report mends [a copy whose appointment the backup lacks](bugs/backup-of-0-6-forgets-a-waiting-unshare.md). The home records that a store is from an earlier group and that this one has never used it. `unshare` in a restored group asks the serving peers, deletes nothing, and exits with 6. Asking alone failed the first test: an owner that is no administrator sees only the devices that it deals with. So the device tells the ledger once, which makes it one of those.
 
-It costs a real restore one step for each store outside a home, which used to follow its very home unasked. Until the old store is deleted, a prune frees none of its files. A rehearsal leaves its store on the real disk, which the real group then names. A dismissed mirror's copy from before a restore now fails an `unshare` too, as nothing tells it from a forgotten one.
+It costs a real restore one step for each store outside a home, which used to follow its very home unasked. Until the old store is deleted, a prune frees none of its files. A rehearsal leaves its store on the real disk, which the real group then names. So it does with the work that it sets aside as later than its backup. A dismissed mirror's copy from before a restore now fails an `unshare` too, as nothing tells it from a forgotten one.
 
 A clone of the home's whole disk is now covered. A store of release 0.6 still gets no group if its disk is away or full when the copy first meets the new group.

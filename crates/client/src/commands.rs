@@ -228,6 +228,11 @@ impl Client {
         self.plain(Command::ReportCopy { share, report }).await
     }
 
+    /// Lets the owners of a restored share find this device, which has a store from before the restore.
+    pub async fn report_old_store(&self, share: Name) -> Result<(), Refusal> {
+        self.plain(Command::ReportOldStore { share }).await
+    }
+
     /// Tells the group what this mirror has found of up to a page of its [`Self::claims`].
     pub async fn report_claims(
         &self,

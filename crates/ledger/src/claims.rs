@@ -151,6 +151,20 @@ impl Ledger {
         })
     }
 
+    pub(crate) fn report_old_store(&mut self, by: DeviceRef, name: &Name) -> Result<Done, Refusal> {
+        let share = self.shares.named(name)?;
+        if self.origin(share).group != self.group {
+            self.old_stores.insert((share, by));
+        }
+        Ok(Done::Ok)
+    }
+
+    /// The members that have made that report of `share`.
+    pub(crate) fn keepers_of_old_stores(&self, share: ShareId) -> impl Iterator<Item = DeviceRef> {
+        let all = self.old_stores.range((share, 0)..=(share, DeviceRef::MAX)).map(|it| it.1);
+        all.filter(|it| self.devices.is_kept(*it) && !self.devices[*it].removed)
+    }
+
     /// A mirror that has become the publisher still holds its earlier versions.
     fn claimed_share(&self, by: DeviceRef, name: &Name) -> Result<ShareId, Refusal> {
         let share = self.shares.named(name)?;

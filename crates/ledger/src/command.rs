@@ -187,6 +187,7 @@ impl Ledger {
             Command::LeaveToMirrors { share, has_left } => {
                 self.leave_to_mirrors(call, share, *has_left)
             }
+            Command::ReportOldStore { share } => self.report_old_store(call.by, share),
             Command::CheckCopies { share } => self.check_copies(call, share),
             Command::Prune { share, keep } => self.prune(call, share, *keep, u64::MAX),
             Command::PruneAsOf { share, keep, newest } => self.prune(call, share, *keep, *newest),

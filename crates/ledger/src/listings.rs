@@ -93,7 +93,8 @@ impl Ledger {
         page(devices.map(|device| (device.into(), self.device_view(by, device, &relays))))
     }
 
-    /// `by`, and the owners and peers of the shares that it owns, serves or can read.
+    /// `by`, and the owners and peers of the shares that it owns, serves or can read. An owner also
+    /// deals with those that have an old store of its share.
     fn dealt_with(&self, by: DeviceRef) -> BTreeSet<DeviceRef> {
         let on_demand = &self.on_demand;
         let held = self.caps.held_by(by, 0).take(DEALINGS).map(|slot| &self.caps[slot]);
@@ -105,6 +106,8 @@ impl Ledger {
             let cached = cached.into_iter().map(|(peer, _)| peer);
             share.owners.iter().chain(share.appointments.keys()).copied().chain(cached)
         });
+        let owned = self.shares.owned_by(by, 0).take(DEALINGS);
+        let devices = devices.chain(owned.flat_map(|id| self.keepers_of_old_stores(id)));
         devices.take(DEALINGS).chain([by]).collect()
     }
 

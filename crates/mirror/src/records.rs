@@ -277,6 +277,10 @@ impl<'a> ShareRecords<'a> {
         }
         let mut stored = self.stored_versions(name, id).await;
         if let Some(share) = &share {
+            // The backup may lack its appointment, and an `unshare` must still find its copy.
+            if !stored.is_empty() {
+                client.report_old_store(name.clone()).await?;
+            }
             if share.ended && !stored.is_empty() {
                 tracing::warn!(share = %name, "was unshared before the backup; `mirrors/{name}` stays until it is deleted by hand");
             }

@@ -209,6 +209,9 @@ pub enum Command {
     TakeUp { share: Name, later: Box<crate::lineage::Published>, has_only_part: bool },
     /// `Published`. Like `PublishChanges`, by a receiver. Refused once any delivery's capability is revoked.
     Commit(Box<crate::writing::Commit>),
+    /// `Ok`. The caller has a store of this share from before a restore. The share's owners then see it
+    /// among the devices, and can ask it. It gains no right.
+    ReportOldStore { share: Name },
 }
 
 impl Command {

@@ -126,6 +126,8 @@ ledger_of_parts! {
     38 => damaged: OrdSet<(ShareId, DeviceRef, Hash)>,
     /// The copies that must be hashed before they are next reported complete.
     18 => to_verify: OrdSet<(ShareId, DeviceRef)>,
+    /// The devices that have said that they have a store from before a restore.
+    135 => old_stores: OrdSet<(ShareId, DeviceRef)>,
 
     // What is known of capabilities beside their counts
     5 => scopes: Scopes,

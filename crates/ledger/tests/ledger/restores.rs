@@ -141,3 +141,26 @@ fn after_restores_a_word_on_everyone_still_binds_each_member_that_the_peer_has_n
     world.ok("nas", word(None, Consent::Denied));
     assert_eq!(may_appoint(&world), [true, false, true, false]);
 }
+
+#[test]
+fn a_device_with_an_old_store_shows_only_to_the_owners_of_that_restored_share() {
+    use countdown_model::query::{Answer, Query};
+    let sees_bob = |world: &World, by| {
+        let answer = world.query(by, Query::Devices { only_peers: false, cursor: 0 });
+        let Ok(Answer::Devices(page)) = answer else { panic!("{answer:?}") };
+        page.rows.iter().any(|it| it.name == name("bob"))
+    };
+    let mut world = World::on(Ledger::found(GroupId([7; 16]), key("admin"), name("admin")));
+    ["ann", "bob", "nas"].iter().for_each(|device| world.admit(device));
+    world.ok("nas", allow_ann());
+    world.ok("ann", publish("own"));
+    world.ok("ann", appoint("own", "nas"));
+    let report = Command::ReportOldStore { share: name("own") };
+    world.ok("bob", report.clone());
+    assert!(!sees_bob(&world, "ann"));
+
+    let mut world = restored(&world, "bob");
+    assert!(!sees_bob(&world, "ann"));
+    world.ok("bob", report);
+    assert!(sees_bob(&world, "ann") && !sees_bob(&world, "nas"));
+}

@@ -13,6 +13,7 @@ use super::pruning::{Pruning, find_granted};
 use super::sweep::{Freed, Granted};
 use crate::allowance::{Allowance, densest_by_hash, without_holes};
 use crate::holding::{Holding, LocalShare};
+use crate::names::Names;
 use crate::permits::Permits;
 use crate::store::Store;
 use crate::{local, while_awaited};
@@ -183,7 +184,8 @@ fn could_fit(
         Ok(true)
     })
     .map_err(local)?;
-    let wanted = wanted.saturating_sub(spare.into_values().sum());
+    let records = share.library.record_bytes(&share.name) + Names(own).bytes(&share.name);
+    let wanted = wanted.saturating_sub(spare.into_values().sum()).saturating_sub(records);
     let disk = rustix::fs::statvfs(&own.store).map_err(|error| local(error.into()))?;
     Ok(wanted <= disk.f_bavail.saturating_mul(disk.f_frsize)
         && Allowance::new(&share.home, appointment).require(|| wanted).is_ok())
