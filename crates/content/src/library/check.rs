@@ -186,8 +186,8 @@ fn has_files(store: &Path) -> bool {
     let walked = deep::walk(store, |path, found| {
         let is_top = path.parent() == Some(store);
         has_files |= found.is_file() && !is_top;
-        Ok(!has_files
-            && !(is_top && path.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.')))
+        let is_hidden = path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+        Ok(!(has_files || (is_top && is_hidden)))
     });
     has_files || walked.is_err()
 }
