@@ -40,7 +40,11 @@ pub(crate) async fn run(
         if share.work(drop, has_tree).await == Ok(true) {
             let turn = copying.of(id);
             let _alone = turn.take().await;
-            share.work(drop, |it| Ok(it.migrate())).await.ok();
+            let migrate = |it: &Holding| {
+                it.migrate();
+                Ok(())
+            };
+            share.work(drop, migrate).await.ok();
         }
     }
     while appointments.changed().await.is_ok() {

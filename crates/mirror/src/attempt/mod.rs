@@ -193,7 +193,11 @@ impl<'a> Attempt<'a> {
         // A copy that fails is tried every minute, and reading it may take hours.
         let reads = self.must_read() && self.memory.lock().owes_check;
         if reads {
-            self.work(move |it| Ok(Names(&it.own).drop_if_damaged(newest.root))).await?;
+            self.work(move |it| {
+                Names(&it.own).drop_if_damaged(newest.root);
+                Ok(())
+            })
+            .await?;
         }
         let mut copied = self.bring(newest, &scope, reads).await;
         if copied.is_ok() && self.must_read() {
