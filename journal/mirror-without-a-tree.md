@@ -40,8 +40,8 @@ The tree showed an earlier take of a lost file in silence. An export leaves the 
 
 ## What is left
 
-- A view that someone builds file by file out of hash-named objects counts as a copy. Release 0.7 refused those that passed the status time on.
-- A third program that mounts a gateway, and keeps the whole share in a cache for over 3 s after the revocation, counts too. So does one whose grant was revoked just before the command.
+- [A third program's cache of a gateway](bugs/unshare-counts-a-cache-of-a-gateway.md) counts as a copy, which release 0.7 refused.
+- So would a filesystem that is written to show a store's objects under their names. A mount of a single object is refused.
 - The tree was a second name for each object, so deleting `countdown-objects` by hand lost nothing. Now the mirror fetches those files again.
 
 ## Cost

@@ -16,7 +16,7 @@ A file is known again by its status time, which these mounts make up.
 
 ## Fix
 
-[A mirror keeps no tree](../mirror-without-a-tree.md), so there is none to view, and a folder that hashes rightly counts whatever its times. On such a mount, `unshare --revoke` hashes it again after the revocation. A view that is built by hand from single objects would still count.
+[A mirror keeps no tree](../mirror-without-a-tree.md), so there is none to view, and a folder that hashes rightly counts whatever its times. On such a mount, `unshare --revoke` hashes it again after the revocation. A mount of a single file does not count, as it could show an object. [A third program's cache](unshare-counts-a-cache-of-a-gateway.md) now does.
 
 ## Tried before
 
@@ -26,4 +26,4 @@ A `bindfs` view with stale cached times was tried too, and `unshare` refused it 
 
 ## Test
 
-`unshare_counts_a_true_copy_on_a_fuse_mount_once_no_grant_is_live` and `unshare_does_not_count_on_a_mount_of_the_share_that_is_seen_through_sshfs` in `tests/cli/pruning/last_copies.rs`.
+`unshare_counts_a_true_copy_on_a_fuse_mount_once_no_grant_is_live`, `unshare_does_not_count_on_a_mirrors_object_that_is_mounted_in_a_files_place` and `unshare_does_not_count_on_a_mount_of_the_share_that_is_seen_through_sshfs` in `tests/cli/pruning/last_copies.rs`.

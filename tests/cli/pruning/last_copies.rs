@@ -321,6 +321,19 @@ fn unshare_does_not_count_on_a_mount_of_the_share_that_is_seen_through_sshfs() {
 }
 
 #[test]
+fn unshare_does_not_count_on_a_mirrors_object_that_is_mounted_in_a_files_place() {
+    let cluster = show();
+    let object = cluster.object("peer-1", noise("one/cut", MIB));
+    let script = format!(
+        r#": > reel/one/cut; mount --bind {} reel/one/cut; "$@" unshare reel >&2"#,
+        object.display()
+    );
+    let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+    assert!(ran.code == 2 && ran.stderr.contains("on a mount"), "{ran:?}");
+    assert!(object.exists());
+}
+
+#[test]
 fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
     let cluster = show();
     let (admin, cap) = (cluster.admin(), cluster.grant(1_000));

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use countdown_host::mounts::Fronts;
 use countdown_model::SharePath;
 use countdown_model::upkeep::FileMark;
-use rustix::fs::{FsWord, Mode, OFlags};
+use rustix::fs::{AtFlags, FsWord, Mode, OFlags, StatxAttributes, StatxFlags};
 
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 const OVERLAY_MAGIC: FsWord = 0x794c_7630;
@@ -58,6 +58,11 @@ pub(super) enum Ground {
 }
 
 pub(super) fn ground_of(file: &File, fronts: &Fronts) -> Ground {
+    // A mount of a single file may show a mirror's object under the name that the share has for it.
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::TYPE);
+    if status.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
+        return Ground::View;
+    }
     let real = behind(file, fronts);
     let file = real.as_ref().unwrap_or(file);
     let (Ok(found), Ok(disk)) = (rustix::fs::fstat(file), rustix::fs::fstatfs(file)) else {
