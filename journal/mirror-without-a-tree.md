@@ -46,4 +46,13 @@ The tree showed an earlier take of a lost file in silence. An export leaves the 
 
 ## Cost
 
-COSTS
+The share had 10,000 files of 2 kB, and 100 equal frames of 1 MiB with different times. These are two runs each, in turn, of release 0.7 and of this change's test build. The machine was busy, so only the disk's figure is firm.
+
+| | Release 0.7 | Now |
+|---|---|---|
+| The mirror's store | 141 MiB | 42 MiB |
+| `mirror add` | 5.1 and 3.9 s | 4.9 and 5.2 s |
+| `share --path --wait` of one file, three in each run | 0.33 to 0.71 s | 0.42 to 0.75 s |
+| The files back | `rsync -aS` in 1.0 and 0.7 s | `mirror export` in 2.0 and 1.9 s |
+
+An export also hashes and syncs every file, which `rsync` does not. Each version now costs the mirror the syncs of a second manifest, in place of the tree's.

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "2fabae4b4398ea395c8d4a13428e70c786b9ba98f30ca33a8265fc25a79cad72",
+        "d50819e01ae7b39f69f7550d1e27b7d9609bb795bd459826655ae3ba73fe8f58",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
