@@ -22,6 +22,8 @@ None. A parent of mode 0711 around a folder with a random name was tried with pl
 
 `run` does not know the job's user beforehand, so it cannot let in only that one. The job can: `chown USER "$COUNTDOWN_OUTPUT" "$COUNTDOWN_OUTPUT/.."`. The script's control does so, and its output is delivered.
 
+Two more ways were weighed, and not built. `run` could give the parent to whoever gets the folder, but the job's first write would race with that. `$COUNTDOWN_OUTPUT` could be `/proc/self/fd/N`, which passes no parent, but that fails in every child whose descriptors are closed, as Python's are by default.
+
 ## Test
 
 `scripts/known-bugs/writes/job-of-another-user-cannot-write.py` is expected to fail.

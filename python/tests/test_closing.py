@@ -144,7 +144,7 @@ def test_no_keyword_is_dropped(writer: str, source: Path, layer: str) -> None:
     with pytest.raises(UnavailableError, match="mirror"):
         closed(lambda: fsspec.open(url, "wb", wait=True))
     with (
-        pytest.raises(ValueError, match="that hash"),
+        pytest.raises(ValueError, match="expected hash"),
         fsspec.open(url, "wb", if_hash="0" * 64) as file,
     ):
         file.write(b"other")

@@ -195,6 +195,19 @@ def test_a_replacement_waits_for_the_end(cluster: Cluster, writer: str, source: 
     assert (source / "plate").read_text() == "good"
 
 
+def test_a_shorter_retake_names_the_old_tail_or_trims_it(writer: str, source: Path) -> None:
+    def take(frames: int, **options: Any) -> None:
+        with countdown.delivery(writer, "out", **options) as folder:
+            for number in range(frames):
+                (folder / f"b.{1001 + number}.exr").write_text(str(frames))
+
+    take(4)
+    with pytest.warns(match="from out/b.1003.exr to out/b.1004.exr"):
+        take(2)
+    take(2, trim="out/b.####.exr", message="-2 frames")
+    assert {it.name for it in source.glob("out/b.*")} == {"b.1001.exr", "b.1002.exr"}
+
+
 @contextmanager
 def mapped(path: Path) -> Iterator[None]:
     with path.open("r+b") as file:

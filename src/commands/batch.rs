@@ -7,7 +7,8 @@ use std::io::{self, BufRead};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use countdown_model::{Refusal, SharePath};
+use countdown_model::Refusal;
+use countdown_model::delivery::Spelled;
 use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
@@ -28,7 +29,7 @@ pub struct Batch {
     cap: String,
     /// What the folder stands for in the share [default: the top]
     #[arg(long, value_name = "P")]
-    path: Option<SharePath>,
+    path: Option<Spelled>,
     #[command(flatten)]
     manner: Manner,
 }

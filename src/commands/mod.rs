@@ -45,6 +45,7 @@ mod spelling;
 mod status;
 mod team;
 mod top;
+mod trim;
 mod up;
 mod usage;
 mod version;

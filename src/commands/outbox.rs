@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::{Client, Delivered};
-use countdown_model::delivery::require_writable;
+use countdown_model::delivery::{Spelled, require_writable};
 use countdown_model::query::CapState;
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, Refusal};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 
-use super::put::{Manner, send};
+use super::put::{Manner, quoted, send};
 use crate::context::Context;
 use crate::input::shown;
 use crate::output::Output;
@@ -26,7 +26,7 @@ pub struct Outbox {
     client: Client,
     cap: CapId,
     /// What the folder stands for in the share.
-    to: SharePath,
+    to: Spelled,
     /// Holds `folder` and keeps it private, as a job may change that one's mode or replace it.
     shelter: PathBuf,
     folder: PathBuf,
@@ -36,12 +36,12 @@ pub struct Outbox {
 
 impl Outbox {
     /// Fails unless `cap` can write in `to`, so that no job runs in vain.
-    pub async fn new(context: &Context, cap: &str, to: SharePath) -> Result<Self> {
+    pub async fn new(context: &Context, cap: &str, to: Spelled) -> Result<Self> {
         let client = context.client()?;
         let cap = client.resolve(cap).await?;
         let scope = client.writable(cap).await?;
-        if !to.is_root() && (scope.covers(&to) || !scope.reveals(&to)) {
-            require_writable(&(&to).into(), &scope)?;
+        if !to.path().is_root() && (scope.covers(to.path()) || !scope.reveals(to.path())) {
+            require_writable(&to, &scope)?;
         }
         match client.show(cap).await?.state {
             // An id can come through a pipe just before its confirmation.
@@ -101,9 +101,12 @@ impl Outbox {
             ));
         }
         let all = (self.folder(), &self.to);
-        let delivered = send(&self.client, self.cap, all, manner.options(), self.out).await;
+        let delivered = send(&self.client, self.cap, all, manner.replace(), manner, self.out).await;
         let repeat = || {
-            let to = if self.to.is_root() { String::new() } else { format!(" --path {}", self.to) };
+            let to = match self.to.text() {
+                "" => String::new(),
+                path => format!(" --path {}", quoted(path)),
+            };
             format!("`countdown put {} {}{to}{}`", self.cap, shown(&self.folder), manner.words())
         };
         let delivered =

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use countdown_client::{Client, Delivered};
-use countdown_model::delivery::{Replace, Spelled};
-use countdown_model::{CapId, Hash, Refusal};
+use countdown_model::delivery::{Replace, Spelled, require_short_message};
+use countdown_model::{CapId, Hash, Refusal, SharePath, escape};
 use indicatif::HumanBytes;
 
+use super::trim::{self, Trim};
 use crate::context::Context;
 use crate::input::require_a_name;
 use crate::output::{Output, counted, number};
@@ -34,30 +35,62 @@ pub(super) struct Manner {
     /// Return only when every full mirror has the files too
     #[arg(long)]
     wait: bool,
-    /// Replace any file. Needs a grant with --overwrite
+    /// Replace any file, but one that `get` fetched only if it is still that version. Needs a grant
+    /// with --overwrite
     #[arg(long)]
     replace: bool,
+    #[command(flatten)]
+    take: Take,
+}
+
+/// The options that `run` has too.
+#[derive(Clone, Default, clap::Args)]
+pub(super) struct Take {
+    /// Delete the frames of this sequence that the delivery lacks: sh010/beauty.####.exr. Repeat for others
+    #[arg(long, value_name = "SEQUENCE")]
+    trim: Vec<Trim>,
+    /// Keep this text with the version
+    #[arg(long, short, value_name = "TEXT", value_parser = message, allow_hyphen_values = true)]
+    message: Option<String>,
+}
+
+fn message(text: &str) -> Result<String, Refusal> {
+    require_short_message(text).map(|()| text.into())
+}
+
+impl From<Take> for Manner {
+    fn from(take: Take) -> Self {
+        Self { take, ..Self::default() }
+    }
 }
 
 impl Manner {
-    pub fn options(&self) -> countdown_client::Put<'_> {
-        let replace = if self.replace { Replace::Any } else { Replace::Own };
-        countdown_client::Put { replace, waits_for_mirrors: self.wait, ..Default::default() }
+    pub fn replace(&self) -> Replace {
+        if self.replace { Replace::Any } else { Replace::Own }
     }
 
     /// These options as they are typed, each after a space.
     pub fn words(&self) -> String {
-        let all = [(self.wait, " --wait"), (self.replace, " --replace")];
-        all.iter().filter(|(is_given, _)| *is_given).map(|(_, word)| *word).collect()
+        let flags = [(self.wait, " --wait"), (self.replace, " --replace")];
+        let flags =
+            flags.iter().filter(|(is_given, _)| *is_given).map(|(_, word)| word.to_string());
+        let trims = self.take.trim.iter().map(|it| format!(" --trim {}", quoted(&it.typed)));
+        let message = self.take.message.iter().map(|it| format!(" --message {}", quoted(it)));
+        flags.chain(trims).chain(message).collect()
     }
+}
+
+/// As one word for a shell.
+pub(super) fn quoted(text: &str) -> String {
+    format!("'{}'", escape(text).replace('\'', r"'\''"))
 }
 
 impl Put {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (to, replace, client) = (self.target()?, self.replace()?, context.client()?);
         let cap = client.resolve(&self.cap).await?;
-        let options = countdown_client::Put { replace, ..self.manner.options() };
-        let delivered = send(&client, cap, (&self.local, &to), options, context.out).await?;
+        let source = (&*self.local, &to);
+        let delivered = send(&client, cap, source, replace, &self.manner, context.out).await?;
         context.out.result(&delivered, describe(&delivered))
     }
 
@@ -77,26 +110,49 @@ impl Put {
                 Err(Refusal::BadInput("--if has one file's hash; put that file alone".into()))
             }
             Some(hash) => Ok(Replace::If(hash)),
-            None => Ok(self.manner.options().replace),
+            None => Ok(self.manner.replace()),
         }
     }
 }
 
-/// [`Client::put`], with its progress shown.
+/// [`Client::put`], with its progress shown and the frames that it leaves named.
 pub(super) async fn send(
     client: &Client,
     cap: CapId,
-    (local, to): (&Path, impl Into<Spelled>),
-    options: countdown_client::Put<'_>,
+    (local, to): (&Path, &Spelled),
+    replace: Replace,
+    Manner { wait, take, .. }: &Manner,
     out: Output,
 ) -> Result<Delivered, Refusal> {
+    trim::require_delivered(&take.trim, local, to.path())?;
+    let is_trimmed = |path: &SharePath| take.trim.iter().any(|it| it.covers(path));
     let bar = out.progress("putting");
     let progress = |more, all| if all > 0 { bar.set_length(all) } else { bar.inc(more) };
-    let options = countdown_client::Put { progress: Some(&progress), ..options };
-    client.put(cap, local, to, options).await
+    let options = countdown_client::Put {
+        replace,
+        message: take.message.as_deref().unwrap_or_default(),
+        deletes_left: if take.trim.is_empty() { None } else { Some(&is_trimmed) },
+        waits_for_mirrors: *wait,
+        progress: Some(&progress),
+    };
+    let delivered = client.put(cap, local, to, options).await?;
+    if let Some(note) = trim::describe_left(&delivered.left) {
+        out.note(note);
+    }
+    Ok(delivered)
 }
 
-pub(super) fn describe(&Delivered { files, bytes, unchanged, .. }: &Delivered) -> String {
-    let all = format!("put {}, {}", counted(files, "file"), HumanBytes(bytes));
-    if unchanged == 0 { all } else { format!("{all} ({} already there)", number(unchanged)) }
+pub(super) fn describe(delivered: &Delivered) -> String {
+    let Delivered { files, bytes, unchanged, deleted, unsent, .. } = *delivered;
+    let mut text = format!("put {}, {}", counted(files, "file"), HumanBytes(bytes));
+    if unchanged > 0 {
+        text += &format!(" ({} already there)", number(unchanged));
+    }
+    if deleted > 0 {
+        text += &format!(", and deleted {}", counted(deleted, "frame"));
+    }
+    if unsent > 0 {
+        text += &format!("; did not send {} that you have not changed", counted(unsent, "file"));
+    }
+    text
 }

@@ -9,7 +9,8 @@ use std::process::ExitStatus;
 
 use anyhow::{Context as _, Result, anyhow};
 use countdown_client::BlockReader;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::Refusal;
+use countdown_model::delivery::Spelled;
 use countdown_mount::{MountPoint, Readers, Refused};
 use rustix::fs::OFlags;
 use rustix::process::Signal;
@@ -20,7 +21,7 @@ use tokio::task::spawn_blocking;
 use super::gateway::Caches;
 use super::mount::{self, sought_outside};
 use super::outbox::Outbox;
-use super::put::{Manner, describe};
+use super::put::{Manner, Take, describe};
 use crate::context::Context;
 use crate::input::{self, shown};
 use crate::output::{die_of, exit_with};
@@ -37,6 +38,7 @@ const OUTPUT: &str = "COUNTDOWN_OUTPUT";
 const SIGNAL_CODES: i32 = 128;
 
 #[derive(clap::Args)]
+#[command(mut_group("Take", |group| group.requires("output")))]
 pub struct Run {
     /// The capability to read under
     cap: String,
@@ -49,6 +51,8 @@ pub struct Run {
     /// The command may leave this program running, as it writes no output. Repeat for others
     #[arg(long, value_name = "NAME", requires = "output")]
     helper: Vec<PathBuf>,
+    #[command(flatten)]
+    take: Take,
     /// Start the command only if the capability has every path in FILE, one to a line
     #[arg(long, value_name = "FILE")]
     expect: Option<PathBuf>,
@@ -70,7 +74,7 @@ impl Run {
 
         let mut output = None;
         if let Some(cap) = &self.output {
-            output = Some(Outbox::new(context, cap, SharePath::root()).await?);
+            output = Some(Outbox::new(context, cap, Spelled::default()).await?);
         }
 
         let mut signals = Signals::catch()?;
@@ -107,7 +111,7 @@ impl Run {
             return Ok(code_of(signal));
         }
         let Some(mut output) = output else { return Ok(0) };
-        let (files, manner) = (Files::beneath(output.folder()), Manner::default());
+        let (files, manner) = (Files::beneath(output.folder()), Manner::from(self.take.clone()));
         tokio::select! {
             delivered = output.deliver(&files, &manner) => {
                 context.out.note(describe(&delivered?));

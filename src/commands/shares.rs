@@ -3,13 +3,18 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail};
+use countdown_client::Client;
 use countdown_model::query::{KeptVersion, ShareView, WatchTrouble};
-use countdown_model::{Name, Refusal};
+use countdown_model::writing::Delivery;
+use countdown_model::{Name, Refusal, escape};
+use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::output::{number, table, time};
+use crate::output::{Output, number, table, time};
+
+const QUERIES_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Shares {}
@@ -18,6 +23,9 @@ pub struct Shares {}
 pub struct Versions {
     /// The share
     share: Name,
+    /// List the deliveries that made those versions, with their writers and messages
+    #[arg(long)]
+    deliveries: bool,
 }
 
 /// A line of `shares` and of `status`.
@@ -104,7 +112,8 @@ impl Shares {
 
 impl Versions {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut versions = context.client()?.kept_versions(self.share.clone()).await?;
+        let client = context.client()?;
+        let mut versions = client.kept_versions(self.share.clone()).await?;
         if versions.is_empty() {
             bail!(Refusal::NoSuchName(format!(
                 "`{}` was unshared, and has no version",
@@ -112,6 +121,9 @@ impl Versions {
             )));
         }
         versions.sort_by_key(|kept| Reverse(kept.view.map(|view| view.number)));
+        if self.deliveries {
+            return self.list_deliveries(&client, &versions, context.out).await;
+        }
         let value = |kept: &KeptVersion| {
             json!({
                 "number": kept.view.map(|view| view.number),
@@ -138,5 +150,36 @@ impl Versions {
         let heading = ["VERSION", "HASH", "FILES", "SIZE", "MIRRORS", "GRANTS", "PUBLISHED", "BY"];
         let values: Vec<_> = versions.iter().map(value).collect();
         context.out.lines(&values, table(&heading, versions.iter().map(row)))
+    }
+
+    async fn list_deliveries(
+        &self,
+        client: &Client,
+        versions: &[KeptVersion],
+        out: Output,
+    ) -> Result<()> {
+        let numbers = versions.iter().filter_map(|kept| Some(kept.view?.number));
+        let ask = async |number| (number, client.authors(self.share.clone(), number).await);
+        let mut answers = stream::iter(numbers).map(ask).buffered(QUERIES_AT_ONCE);
+        let (mut values, mut rows) = (Vec::new(), Vec::new());
+        while let Some((number, authors)) = answers.next().await {
+            for (writer, Delivery { cap, within, message }) in authors? {
+                let path = if within.is_root() { ".".into() } else { within.to_string() };
+                rows.push(vec![
+                    number.to_string(),
+                    writer.to_string(),
+                    path,
+                    escape(&message).into(),
+                ]);
+                values.push(json!({
+                    "number": number,
+                    "writer": writer,
+                    "capability": cap,
+                    "path": within,
+                    "message": message,
+                }));
+            }
+        }
+        out.lines(&values, table(&["VERSION", "WRITER", "PATH", "MESSAGE"], rows))
     }
 }

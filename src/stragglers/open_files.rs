@@ -45,13 +45,16 @@ impl Files {
         self.0.is_empty()
     }
 
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.0.iter().map(|it| &it.path)
+    }
+
     /// Those that some process has open or mapped for writing now.
     pub fn open(&self) -> Vec<&PathBuf> {
         let lookout = Lookout::default();
         let has_writer =
             |file: File| lookout.has_writer(&file).unwrap_or_else(|| lookout.sees_writer(&file));
-        let paths = self.0.iter().map(|it| &it.path);
-        paths.filter(|path| File::open(path).is_ok_and(has_writer)).collect()
+        self.paths().filter(|path| File::open(path).is_ok_and(has_writer)).collect()
     }
 
     /// A file that was made or written after the `earlier` look.

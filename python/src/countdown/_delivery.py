@@ -2,10 +2,11 @@
 
 import os
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from multiprocessing.util import Finalize
 from pathlib import Path
+from typing import Any
 
 from countdown import _writing
 from countdown._closing import is_silent_exit
@@ -19,6 +20,8 @@ def delivery(
     *,
     wait: bool = False,
     replace: bool = False,
+    trim: str | Iterable[str] = (),
+    message: str | None = None,
     home: StrPath | None = None,
     binary: StrPath | None = None,
 ) -> Iterator[Path]:
@@ -29,7 +32,8 @@ def delivery(
     The exception of a refused delivery has it as ``kept_folder``.
     """
     to = [f"--path={os.fspath(path)}"] if path else []
-    options = _writing.options_of(wait=wait, replace=replace)
+    options = _writing.options_of(wait=wait, replace=replace, message=message)
+    options += [f"--trim={it}" for it in ([trim] if isinstance(trim, str) else trim)]
     batch = _Batch(Device.find(home, binary), *to, *options, "--", cap)
     try:
         yield batch.folder
@@ -47,12 +51,13 @@ def delivery(
     if not batch.is_this_process_own():
         return
     try:
-        batch.finish(b"deliver\n")
+        delivered = batch.finish(b"deliver\n")
     except BaseException as error:
         vars(error)["kept_folder"] = kept = batch.kept_folder()
         if kept:
             warnings.warn(f"the delivery's files are kept in {kept}", stacklevel=3)
         raise
+    _writing.warn_of_left(delivered)
 
 
 class _Batch:
@@ -78,13 +83,13 @@ class _Batch:
         """A fork leaves the block too, and that ends nothing."""
         return self._pid == os.getpid()
 
-    def finish(self, line: bytes) -> None:
+    def finish(self, line: bytes) -> Any:
         try:
             with self._running:
                 # The result says why it has ended.
                 with suppress(BrokenPipeError):
                     self._lines.write(line)
-                self._command.result()
+                return self._command.result()
         finally:
             # This runs at the exit, after the program's threads and workers have ended.
             Finalize(None, _remove_stopper, [self.folder], exitpriority=-1)

@@ -51,7 +51,8 @@ class CountdownFileSystem(AbstractFileSystem):
     Args:
         home: The device to act as. Default: ``COUNTDOWN_HOME``, or else the command's own.
         binary: The program. Default: ``COUNTDOWN_BINARY``, or else ``countdown`` on the path.
-        wait, replace, if_hash: The defaults of every write. ``fsspec.open`` passes them here.
+        wait, replace, if_hash, message: The defaults of every write. ``fsspec.open`` passes them
+            here.
     """
 
     protocol = "countdown"
@@ -282,7 +283,7 @@ class CountdownFileSystem(AbstractFileSystem):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        """Returns once all is synced and published. Takes ``wait``, ``replace`` and ``if_hash``.
+        """Returns once all is synced and published. Takes the keywords of every write.
 
         A writer cannot see the share, so ``rpath`` counts as a folder only if it ends in a slash.
         """

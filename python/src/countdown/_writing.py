@@ -2,13 +2,14 @@
 
 import errno
 import os
+import warnings
 from collections.abc import Mapping
 from functools import lru_cache
 from typing import Any
 
 from countdown._device import Command, Device, run_with_caller
 
-KEYWORDS = ("wait", "replace", "if_hash")
+KEYWORDS = ("wait", "replace", "if_hash", "message")
 # Libraries pass these to any filesystem. They change no result.
 _TUNING = ("batch_size", "block_size", "cache_type", "chunksize")
 
@@ -33,6 +34,7 @@ def options_of(
     wait: bool = False,
     replace: bool = False,
     if_hash: str | None = None,
+    message: str | None = None,
     mode: str = "overwrite",
     **others: Any,
 ) -> list[str]:
@@ -43,6 +45,7 @@ def options_of(
         if key not in _TUNING and value is not None:
             raise TypeError(f"a write takes no keyword {key!r}; it takes {', '.join(KEYWORDS)}")
     chosen = {"--wait": wait, "--replace": replace, f"--if={if_hash}": if_hash is not None}
+    chosen[f"--message={message}"] = message is not None
     return [option for option, is_chosen in chosen.items() if is_chosen]
 
 
@@ -50,4 +53,15 @@ def put(device: Device, path: str, options: list[str], local: str) -> None:
     """Returns once the file or folder ``local`` is synced and published at ``CAP/path``."""
     cap, _, inside = path.partition("/")
     to = [f"--path={inside}"] if inside else []
-    run_with_caller(device, "put", *to, *options, "--", cap, os.fspath(local))
+    delivered = run_with_caller(device, "put", *to, *options, "--", cap, os.fspath(local))
+    # A single file is no take.
+    if os.path.isdir(local):
+        warn_of_left(delivered)
+
+
+def warn_of_left(delivered: Mapping[str, Any]) -> None:
+    """Names the frames that a retake has left in its sequences."""
+    if left := sorted(delivered["left"]):
+        names = left[0] if len(left) == 1 else f"{len(left)} files, from {left[0]} to {left[-1]}"
+        cure = "if those are of an earlier take, use `countdown.delivery` with `trim`"
+        warnings.warn(f"left as they were: {names}; {cure}", stacklevel=1)

@@ -2,6 +2,7 @@
 
 mod commits;
 mod disks;
+mod edits;
 mod faults;
 mod half_done;
 mod hostile;
@@ -9,6 +10,7 @@ mod leftovers;
 mod load;
 mod power_cuts;
 mod replacing;
+mod retakes;
 mod turns;
 mod users;
 

@@ -192,7 +192,9 @@ impl Guard {
         match self.see_afresh(folder, aside, place) {
             Ok(None) => Ok(()),
             Ok(Some(seen)) if seen.claim == Claim::Written && !seen.is_folder => {
-                Ok(unlinkat(folder, aside, AtFlags::empty())?)
+                unlinkat(folder, aside, AtFlags::empty())?;
+                self.on_replaced(place, seen);
+                Ok(())
             }
             _ => self.keep(folder, aside, path),
         }

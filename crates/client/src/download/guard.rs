@@ -236,8 +236,12 @@ impl Guard {
         record.all().filter_map(|(key, mark)| Some((key, *sought.get(&mark.content())?))).collect()
     }
 
-    pub fn on_deleted(&self, place: Place, seen: Seen) {
+    pub fn on_replaced(&self, place: Place, seen: Seen) {
         self.gone.lock().extend(seen.mark.map(|mark| (place, mark)));
+    }
+
+    pub fn on_deleted(&self, place: Place, seen: Seen) {
+        self.on_replaced(place, seen);
         self.note_executable(place, None);
     }
 

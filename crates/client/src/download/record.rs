@@ -261,7 +261,7 @@ impl Record {
         Ok(())
     }
 
-    fn marks_at(&self, place: Place) -> impl Iterator<Item = (Key, Mark, u64)> {
+    pub fn marks_at(&self, place: Place) -> impl Iterator<Item = (Key, Mark, u64)> {
         let at = |path| self.marks.all.range((path, [0; 16])..=(path, [u8::MAX; 16]));
         place.keys().flat_map(at).map(|((path, mark), added)| (*path, Mark(*mark), *added))
     }
@@ -348,6 +348,37 @@ impl Log {
     }
 }
 
+/// The path under which the canonical `folder` has records, of any share. That is an earlier path if
+/// the folder has been moved.
+pub(super) fn recorded_folder(
+    cache_dir: &Path,
+    folder: &Path,
+    identity: Identity,
+) -> Option<PathBuf> {
+    let all = Vec::from_iter(cache_dir.join("copies").read_dir().ok()?.flatten());
+    let (start, end) = (blake3::hash(folder.as_os_str().as_bytes()).to_hex(), identity.to_hex());
+    let is_here =
+        |record: &fs::DirEntry| record.file_name().as_bytes().starts_with(start.as_bytes());
+    let is_its = |record: &&fs::DirEntry| record.file_name().as_bytes().ends_with(end.as_bytes());
+    // Without a time of birth, an identity is given out again.
+    let is_dated = folder.metadata().is_ok_and(|it| it.created().is_ok());
+    let has_left = |earlier: &PathBuf| {
+        File::open(earlier).and_then(|it| Identity::of_copy(&it)).ok() != Some(identity)
+    };
+    let its_own = all.iter().filter(is_its);
+    if is_dated
+        && !its_own.clone().any(is_here)
+        && let Some(earlier) = its_own.filter_map(|it| folder_of(&it.path())).find(has_left)
+    {
+        return Some(earlier);
+    }
+    all.iter().any(is_here).then(|| folder.into())
+}
+
+fn folder_of(record: &Path) -> Option<PathBuf> {
+    Some(std::ffi::OsStr::from_bytes(header_of(record)?.strip_prefix(MAGIC)?).into())
+}
+
 pub(super) fn lock(folder: &Path) -> io::Result<File> {
     let lock = File::open(folder)?;
     for _ in 0..LOCKING.0 {
@@ -392,8 +423,7 @@ fn prune(records: &Path, new: &Path) -> io::Result<()> {
         return Ok(());
     }
     let orphan = |record: &fs::DirEntry| {
-        let header = header_of(&record.path())?;
-        let copy = Path::new(std::ffi::OsStr::from_bytes(header.strip_prefix(MAGIC)?));
+        let copy = folder_of(&record.path())?;
         (!copy.exists()).then_some((record.metadata().ok()?.modified().ok()?, record.path()))
     };
     let mut orphans: Vec<_> = all.iter().filter_map(orphan).collect();

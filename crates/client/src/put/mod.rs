@@ -1,18 +1,21 @@
 //! Delivering files under a write capability. See [`countdown_model::delivery`].
 
 mod conversation;
+mod edits;
 mod plan;
 mod task;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use countdown_model::command::{Command, Issue};
 use countdown_model::delivery::{self, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
+use countdown_model::refill::Terms;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, Receiving, Rights};
-use countdown_model::{Backoff, CapId, Name, Outcome, Refusal, Scope, SharePath};
+use countdown_model::{Backoff, CapId, Name, Outcome, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Connection;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -20,6 +23,7 @@ use tokio::time::{Instant, sleep};
 pub use self::plan::Change;
 pub use self::task::{Delivered, Put};
 use self::task::{Setback, Task, stopped};
+use crate::download::{Candidate, Fetched};
 use crate::queries::{ask, ask_all};
 use crate::status::says_revoked;
 use crate::timing::{FIRST_RETRY, MAX_STALL, PROGRESS_LIMIT};
@@ -42,6 +46,9 @@ enum Goal<'a> {
 
 impl Client {
     /// [Plans](Self::plan) a delivery of `local`, and [delivers](Self::deliver) that.
+    ///
+    /// If this device has downloaded those paths into that folder, only what has changed there is sent,
+    /// and [`Replace::Any`] replaces a downloaded file only if the share still has that version of it.
     pub async fn put(
         &self,
         cap: CapId,
@@ -49,7 +56,36 @@ impl Client {
         to: impl Into<Spelled>,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        self.deliver(cap, self.plan(cap, local, to, options.replace).await?, options).await
+        let (to, terms) = (target(local, to.into())?, self.write_terms(cap).await?);
+        let copy = self.copy_around(cap, local, to.path(), terms.share).await?;
+        let (local, scope, known) = (local.to_owned(), terms.scope.clone(), copy.clone());
+        let plan = move || plan::changes(&local, &to, &scope, options.replace, known.as_deref());
+        let changes = spawn_blocking(plan).await.map_err(stopped)??;
+        let Some(copy) = copy else { return self.deliver(cap, changes, options).await };
+
+        let (changes, unsent) = edits::narrow(changes, &copy, &terms.scope, &options)?;
+        let file = |it: &Change| Some((it.path.path().clone(), it.action.content()?));
+        let files = Vec::from_iter(changes.iter().filter_map(file));
+        let mut delivered = self.deliver(cap, changes, options).await?;
+        spawn_blocking(move || copy.on_delivered(files)).await.map_err(stopped)?;
+        delivered.left.retain(|it| !unsent.contains(it));
+        Ok(Delivered { unsent: unsent.len() as u64, ..delivered })
+    }
+
+    /// The downloaded copy of `share` in which `local` has the path `to`.
+    async fn copy_around(
+        &self,
+        cap: CapId,
+        local: &Path,
+        to: &SharePath,
+        share: ShareId,
+    ) -> Result<Option<Arc<Fetched>>, Refusal> {
+        let cache_dir = self.capability(cap).cache_dir().map(Path::to_owned);
+        let (local, to) = (local.to_owned(), to.clone());
+        let found = spawn_blocking(move || Candidate::around(&cache_dir?, &local, &to));
+        let Some(folder) = found.await.map_err(stopped)? else { return Ok(None) };
+        let share = (share, self.origin(share).await?);
+        spawn_blocking(move || folder.of(share).map(Arc::new)).await.map_err(stopped)
     }
 
     /// The changes that bring the file `local` to `to`, or the contents of the folder `local` into `to`.
@@ -61,16 +97,9 @@ impl Client {
         to: impl Into<Spelled>,
         replace: Replace,
     ) -> Result<Vec<Change>, Refusal> {
-        let (local, to, scope) = (local.to_owned(), to.into(), self.writable(cap).await?);
-        let plan = move || {
-            let keeps_name = to.path().is_root() && local.is_file();
-            plan::changes(
-                &local,
-                &if keeps_name { plan::within(&to, &local)? } else { to },
-                &scope,
-                replace,
-            )
-        };
+        let (to, scope) = (target(local, to.into())?, self.writable(cap).await?);
+        let local = local.to_owned();
+        let plan = move || plan::changes(&local, &to, &scope, replace, None);
         spawn_blocking(plan).await.map_err(stopped)?
     }
 
@@ -140,9 +169,13 @@ impl Client {
 
     /// The paths of a write capability. Free.
     pub async fn writable(&self, cap: CapId) -> Result<Scope, Refusal> {
+        Ok(self.write_terms(cap).await?.scope)
+    }
+
+    async fn write_terms(&self, cap: CapId) -> Result<Terms, Refusal> {
         let Routes { terms, is_revoked, .. } = self.receivers(cap).await?;
         Rights::of(terms.root).ok_or_else(writing::only_reads)?;
-        if is_revoked { Err(Refusal::Revoked) } else { Ok(terms.scope) }
+        if is_revoked { Err(Refusal::Revoked) } else { Ok(terms) }
     }
 
     /// Issues capabilities that write. `issue.reads` is the count of each.
@@ -258,6 +291,11 @@ impl Client {
             other => other,
         }
     }
+}
+
+/// A file that is put at the top keeps its name.
+fn target(local: &Path, to: Spelled) -> Result<Spelled, Refusal> {
+    if to.path().is_root() && local.is_file() { plan::within(&to, local) } else { Ok(to) }
 }
 
 fn tasks_of(mut changes: Vec<Change>, options: &Put) -> Result<Vec<Task>, Refusal> {

@@ -11,6 +11,8 @@ use countdown_model::delivery::{
 };
 use countdown_model::{Refusal, Scope, escape};
 
+use crate::download::Fetched;
+
 /// What a delivery does at one path.
 #[derive(Clone, Debug)]
 pub struct Change {
@@ -58,11 +60,13 @@ impl Change {
 }
 
 /// Checks every name before it hashes any file. `local` itself may be a link, and nothing in it.
+/// Of a fetched `copy`, it leaves out the folders and links that it had, and does not check the names of its files.
 pub fn changes(
     local: &Path,
     to: &Spelled,
     scope: &Scope,
     replace: Replace,
+    copy: Option<&Fetched>,
 ) -> Result<Vec<Change>, Refusal> {
     let kind = fs::metadata(local).map_err(unreadable(local))?.file_type();
     let (mut found, mut waiting) = (Vec::new(), vec![(local.to_owned(), to.clone(), kind)]);
@@ -79,15 +83,22 @@ pub fn changes(
             }
             let path = path.path();
             let is_on_the_way = path.is_root() || (!scope.covers(path) && scope.reveals(path));
-            if waiting.len() > before || is_on_the_way {
+            if waiting.len() > before || is_on_the_way || copy.is_some_and(|it| it.has_folder(path))
+            {
                 continue;
             }
+        } else if let Some(copy) = copy.filter(|_| kind.is_symlink())
+            && copy.has_link(path.path(), &local.read_link().map_err(unreadable(&local))?)
+        {
+            continue;
         } else if !kind.is_file() {
             let why =
                 format!("`{}` is a link or a special file; put a copy in its place", shown(&local));
             return Err(Refusal::BadInput(why));
         }
-        require_writable(&path, scope)?;
+        if !copy.is_some_and(|it| it.knows(path.path())) {
+            require_writable(&path, scope)?;
+        }
         found.push((path, local, kind.is_file()));
     }
     found.sort_unstable();

@@ -29,6 +29,8 @@ pub struct Delivered {
     /// Those of the files that were there already.
     pub unchanged: u64,
     pub deleted: u64,
+    /// The files that were not sent, as they are still as a download or a put left them.
+    pub unsent: u64,
     /// The receiver's files that differ from a delivered one only in their [frame's number](SharePath::sequence),
     /// and that this capability could replace. Empty if all delivered names were new.
     pub left: Vec<SharePath>,

@@ -1,0 +1,126 @@
+//! Tells a `put` what its folder has fetched, so that it sends only the user's own changes.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use countdown_model::delivery::{Content, Replace};
+use countdown_model::{Origin, ShareId, SharePath};
+use parking_lot::Mutex;
+
+use super::folding::ignores_case;
+use super::guard::{Guard, Rules};
+use super::marks::{Claim, Identity, Mark, keeps_modes};
+use super::record::{Record, recorded_folder};
+
+/// A folder into which this device has downloaded some share.
+pub(crate) struct Candidate {
+    cache_dir: PathBuf,
+    /// Where it was then.
+    folder: PathBuf,
+    identity: Identity,
+    ignores_case: bool,
+    keeps_modes: bool,
+}
+
+/// What a copy has last fetched or put at each path.
+pub(crate) struct Fetched {
+    record: Arc<Mutex<Record>>,
+    guard: Guard,
+    keeps_modes: bool,
+}
+
+impl Candidate {
+    /// The copy in which `local` has the path `to`.
+    pub fn around(cache_dir: &Path, local: &Path, to: &SharePath) -> Option<Self> {
+        let local = local.canonicalize().ok()?;
+        let top = local.ancestors().nth(to.parts().count())?;
+        if local.strip_prefix(top).ok()?.to_str()?.parse::<SharePath>().ok()? != *to {
+            return None;
+        }
+        let opened = File::open(top).ok()?;
+        let identity = Identity::of_copy(&opened).ok()?;
+        Some(Self {
+            folder: recorded_folder(cache_dir, top, identity)?,
+            cache_dir: cache_dir.into(),
+            identity,
+            keeps_modes: keeps_modes(&opened).ok()?,
+            ignores_case: ignores_case(&opened.into(), false).ok()?,
+        })
+    }
+
+    /// `None` if it is a copy of another share.
+    pub fn of(self, share: (ShareId, Origin)) -> Option<Fetched> {
+        let Self { cache_dir, folder, identity, ignores_case, keeps_modes } = self;
+        let record = Record::open(&cache_dir, &folder, identity, share);
+        record.all().next()?;
+        let record = Arc::new(Mutex::new(record));
+        let rules = Rules {
+            overwrites: false,
+            adopts: false,
+            needs_record: false,
+            is_shared: false,
+            ignores_case,
+        };
+        let guard = Guard::new(record.clone(), rules, Arc::default());
+        Some(Fetched { record, guard, keeps_modes })
+    }
+}
+
+impl Fetched {
+    pub fn knows(&self, path: &SharePath) -> bool {
+        !self.contents(path).is_empty()
+    }
+
+    pub fn has_folder(&self, path: &SharePath) -> bool {
+        self.has(path, Mark::FOLDER)
+    }
+
+    pub fn has_link(&self, path: &SharePath, target: &Path) -> bool {
+        self.has(path, Mark::link(target.as_os_str().as_bytes()))
+    }
+
+    pub fn has_file(&self, path: &SharePath, content: Content) -> bool {
+        let was_executable = self.guard.was_executable(self.guard.place(path));
+        let has_new_mode = self.keeps_modes && was_executable == Some(!content.executable);
+        self.has(path, Mark::file(content.hash)) && !has_new_mode
+    }
+
+    /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.
+    /// `None` if it had nothing.
+    pub fn earlier(&self, path: &SharePath, edited: Content) -> Option<Replace> {
+        match self.contents(path)[..] {
+            [] => None,
+            [only] => Some(Replace::IfStartsWith(only)),
+            _ => Some(Replace::If(edited.hash)),
+        }
+    }
+
+    /// Notes that the share now has these files of the copy. They count as found there, so no
+    /// download deletes them. If that cannot be saved, a later edit of one is refused.
+    pub fn on_delivered(&self, files: impl IntoIterator<Item = (SharePath, Content)>) {
+        for (path, content) in files {
+            let (place, mark) = (self.guard.place(&path), Mark::file(content.hash));
+            let is_same = |other: Mark| other.content() == mark.content();
+            self.record.lock().settle(place, mark, u64::MAX, is_same);
+            self.guard.note_executable(place, Some(content.executable));
+        }
+        self.guard.save().ok();
+    }
+
+    /// Whether `content` is surely the last that the copy had at `path`.
+    fn has(&self, path: &SharePath, content: Mark) -> bool {
+        self.contents(path) == [content.content()]
+    }
+
+    /// The start of each hash that the copy may last have had at `path`. There are several if an
+    /// update was cut off, or was made by release 0.7. What only a listing gave does not count.
+    fn contents(&self, path: &SharePath) -> Vec<[u8; 10]> {
+        let record = self.record.lock();
+        let marks = record.marks_at(self.guard.place(path)).map(|(_, mark, _)| mark);
+        let marks = marks.filter(|it| it.claim(*it, Identity::default()) >= Claim::Found);
+        Vec::from_iter(BTreeSet::from_iter(marks.map(Mark::content)))
+    }
+}
