@@ -46,3 +46,13 @@ The design assumed that only programs do. pandas, pyarrow, Zarr, xarray, Dask, P
 ## What was tried
 
 One block was written by pandas, pyarrow, fastparquet, Zarr 3, xarray, Dask, Polars and DuckDB, and every result was read back from the receiver's folder. Lightning's own `_atomic_save` ran with a stand-in for `torch.save`. PyTorch's function was only read. The tests keep threads, tasks, forks, programs, pyarrow and DuckDB.
+
+## Times
+
+Seconds for a whole batch on loopback, three runs each. The machine was busy, and the new program was a debug build beside a release build of 0.7, so only the large gap means much. A transaction ran one `put` for each file.
+
+| Files | A transaction of 0.7 | A delivery |
+|---|---|---|
+| One of 1 kB | 0.13 to 0.21 | 0.06 to 0.08 |
+| 100 of 10 kB | 5.3 to 25 | 0.12 to 0.17 |
+| Two of 40 MiB | 0.19 to 0.40 | 0.51 to 0.55 |
