@@ -225,6 +225,7 @@ impl History {
     pub fn on_published(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
         folder.has_record = true;
         folder.is_main |= asked.part.is_none();
+        folder.may_be_main |= asked.part.is_none();
         folder.may_be_rebuilt = false;
         for path in self.paths(folder, now) {
             let (own, before, after) =
