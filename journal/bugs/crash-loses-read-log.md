@@ -1,6 +1,8 @@
 # A crash lost the last second of the read log
 
-Area: serving. State: fixed.
+Area: serving. State: open.
+
+Mended, unless the peer never starts again.
 
 ## Found by
 
@@ -33,9 +35,13 @@ The counts now have a copy that outlasts a kill, and the next start adds it to t
 
 That folder does not outlast a power cut or a new container. A note in the home then shows that the last run did not end well, and the log gets a line with `gap`. So it does after a kill in the middle of a write, when nobody knows how much the log got.
 
+## What is left
+
+The log of a killed peer lacks its last second's counts until the peer next starts with `--read-log`. No line says so meanwhile. To write them at once would take a second process that outlives the peer.
+
 ## Test
 
-`the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. `a_killed_peers_read_log_gets_each_count_or_says_that_it_has_a_gap` in `tests/cli/faults.rs`, and the test in `src/read_log/counts.rs`.
+`the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. `a_killed_peers_read_log_gets_each_count_or_says_that_it_has_a_gap` in `tests/cli/faults.rs`, and the test in `src/read_log/counts.rs`. `scripts/known-bugs/assorted/crash-loses-read-counts.py` shows what is left.
 
 ## Cost
 
