@@ -1,22 +1,16 @@
 //! Runs the driver's calls (JSON lines on stdin, answers on stdout) through the client library, and
 //! writes every read to the file named by its argument. All times are CLOCK_MONOTONIC microseconds.
-//!
-//!   X cap peer sent answered outcome [version]      one reply from one peer
-//!   F cap peer sent answered outcome                the same, for the free proof that a listing is unchanged
-//!   R reader cap start end outcome folder file offset length got crc stamp version way      one call of the library
-//!   W cap start end peer...                         the peers that a "window held" names
-//!   Q cap peer count                                at the end: how many requests left for that peer
-//!   J start end                                     a 5 ms sleep that took over 25: the machine was busy
 
 mod crowd;
 mod readers;
+mod record;
 mod tap;
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use countdown_client::{Client, Exchange, Options, Revoked};
@@ -29,37 +23,10 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::Instant;
 
-static LOG: OnceLock<Mutex<BufWriter<File>>> = OnceLock::new();
+use crate::record::{EPOCH, LOG, log, micros, now, outcome};
+
 static CLIENTS: LazyLock<Mutex<HashMap<String, Client>>> = LazyLock::new(Mutex::default);
 static STOPS: LazyLock<Mutex<HashMap<u64, Arc<AtomicBool>>>> = LazyLock::new(Mutex::default);
-static EPOCH: LazyLock<(Instant, u64)> = LazyLock::new(|| {
-    // Instant is CLOCK_MONOTONIC too. Of a few tries, keep the pair that was read closest together.
-    let pair = |_| {
-        let (before, t) =
-            (Instant::now(), rustix::time::clock_gettime(rustix::time::ClockId::Monotonic));
-        (before.elapsed(), before, t.tv_sec as u64 * 1_000_000 + t.tv_nsec as u64 / 1_000)
-    };
-    (0..20).map(pair).min().map(|(_, at, micros)| (at, micros)).unwrap()
-});
-
-fn micros(at: Instant) -> u64 {
-    EPOCH.1 + (at - EPOCH.0).as_micros() as u64
-}
-
-fn now() -> u64 {
-    micros(Instant::now())
-}
-
-fn log(line: String) {
-    writeln!(LOG.get().unwrap().lock().unwrap(), "{line}").unwrap();
-}
-
-/// The variant's name, or `ok`.
-fn outcome(refusal: Option<&Refusal>) -> String {
-    refusal.map_or("ok".into(), |r| {
-        format!("{r:?}").chars().take_while(|c| c.is_alphabetic()).collect()
-    })
-}
 
 fn arg<T: DeserializeOwned>(call: &Value, key: &str) -> T {
     serde_json::from_value(call[key].clone())

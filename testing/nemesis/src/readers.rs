@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{log, now, outcome};
+use crate::record::{log, now, outcome};
 
 /// The number of the living share's newest version.
 pub static NEWEST: AtomicU64 = AtomicU64::new(1);
