@@ -51,6 +51,7 @@ Behind nginx, which changed the path and spoke HTTP/1.0, both releases made a tr
 
 ## What is left
 
-- `rclone check` and `--checksum` compare only sizes, and say so, as before. rclone knows no BLAKE3 for WebDAV.
+- rclone knows no BLAKE3 for WebDAV. `rclone check` compares only sizes, and says so, as before. `--checksum` [no longer says so](bugs/rclone-checksum-keeps-a-retake.md).
+- A large file that has changed [needs one stream](bugs/rclone-cannot-split-a-changed-file.md), as before.
 - rclone repeats a failed copy three times. The repeats pay for the listings again, so a share with many refused links can use up its pass after the first attempt.
 - rclone doubles its own escape character `‛` in a name, under either backend.

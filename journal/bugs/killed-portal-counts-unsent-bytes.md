@@ -21,15 +21,15 @@ Bytes of which the portal cannot know whether they left are *unsure*. A file tha
 | A reply ends by | Unsure |
 |---|---|
 | A kill | All of it |
-| A stop or a revocation | The kernel's queue, and the margin below |
+| A revocation, or a stop whose viewer takes nothing for a second | The kernel's queue, and the margin below |
 | A hang-up | A margin of a few KiB, for headers and TLS. The rest of the queue is taken back |
-| A refusal, as when the count runs out | Nothing. The reply ends only once all that it was given has left |
+| A refusal, as when the count runs out, or [any other stop](../testing-the-portals-webdav.md) | Nothing. The reply ends only once all that it was given has left |
 
 A stop and a hang-up had the same fault as the kill, with a smaller gap. The server now gets one chunk at a time, since the error of TLS's overhead otherwise adds up over a long reply.
 
 The plan was to log what the viewer has acknowledged. That was not built: a download resumes beyond the last logged byte anyway, so it would get the same row, for a call and a line at each chunk.
 
-It costs a new command and a new action in the ledger. A download that is resumed across a restart usually gets `unconfirmed`, where it got `delivered`. A resume and a gap are the same request there. Of 40 downloads over TLS that curl broke off and resumed, one fell in the margin and was `unconfirmed` too. Sending 1 GiB took 1.00 to 1.11 s of the processor in a test build, and 0.85 to 1.02 s in the release build of 0.7. No two release builds were compared.
+It costs a new command and a new action in the ledger. A download that is resumed across a kill gets `unconfirmed`, where it got `delivered`. A resume and a gap are the same request there. Of 40 downloads over TLS that curl broke off and resumed, one fell in the margin and was `unconfirmed` too. Sending 1 GiB took 1.00 to 1.11 s of the processor in a test build, and 0.85 to 1.02 s in the release build of 0.7. No two release builds were compared.
 
 ## An earlier fix, now deleted
 

@@ -23,7 +23,7 @@ A studio's week, played from the manual in Chromium.
 
 - **A list that always follows** costs a read for each version. A farm makes several a second, so a forgotten tab would spend 1,800 reads an hour. The page fetches three lists unasked, and then offers the next.
 - **A plain time-out on the status** would be wrong beside six downloads, behind which a browser queues the question. Silence counts only while something waits, and beside at most four.
-- **Natural order** needs all the rows before a page in memory. Reserving that from the link's own 96 MiB was built first: beside 100 paused viewers, page 15 then waited 30 s and got 503. It now comes from the common budget, as the rows arrive. Pages that start at a name would need no memory, but allow no jump to a number.
+- **Natural order** needs all the rows before a page in memory. Reserving that from the link's own 96 MiB was built first: beside 100 paused viewers, page 15 then waited 30 s and got 503. It now comes from the common budget, as the rows arrive, and [one link's large pages take turns](../testing-the-portals-webdav.md). Pages that start at a name would need no memory, but allow no jump to a number.
 
 ## Tests
 

@@ -15,6 +15,7 @@ use crate::range::Wanted;
 use crate::resuming::{History, Reader, Sent, may_have_changed};
 use crate::versions::VERSION;
 use crate::viewings::{self, Viewings};
+use crate::webdav::range_refusal;
 use crate::{precondition, refusal, tools};
 
 type Fields = Vec<(header::HeaderName, String)>;
@@ -123,7 +124,8 @@ impl FileRequest<'_> {
                     .record(capability, Sent { part: reader.part(), ..sent }, is_unaccounted)
                     .await?
             {
-                return Err(may_have_changed(self.path, entry.hash));
+                let refusal = may_have_changed(self.path, entry.hash);
+                return range_refusal(self.request, &refusal).map(Head::Alone).ok_or(refusal);
             }
         }
         if self.is_redirected() {

@@ -28,7 +28,8 @@ const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_LIMIT: Duration = Duration::from_secs(10);
 /// rclone's requests name it under the vendors for which it compares dates.
 const OWNCLOUD: &str = "http://owncloud.org/ns";
-const RCLONE_ADVICE: &str = "use :webdav: with --webdav-url URL --webdav-vendor owncloud";
+const RCLONE_ADVICE: &str =
+    "use :webdav: with --webdav-url URL --webdav-vendor owncloud --multi-thread-streams 0";
 const START: &str = "<?xml version=\"1.0\" encoding=\"utf-8\"?>\n<multistatus xmlns=\"DAV:\">\n";
 
 /// One request. Its reply has the same properties, whichever it names.
@@ -54,11 +55,21 @@ pub fn page_refusal(request: &Parts) -> Option<Response> {
     is_rclone(&request.headers).then(|| advise_rclone("Not for :http:, which can skip files"))
 }
 
-/// The advice is in the status line, since `:http:` shows no body.
+/// The reply to rclone's range of a file that has changed. It would ask for the same ranges each time.
+pub(crate) fn range_refusal(request: &Parts, refusal: &Refusal) -> Option<Response> {
+    let advice = "This file has changed; copy it with --multi-thread-streams 0";
+    is_rclone(&request.headers).then(|| with_advice(refusal.clone(), advice))
+}
+
 fn advise_rclone(why: &str) -> Response {
     let advice = format!("{why}; {RCLONE_ADVICE}");
-    let reason = ReasonPhrase::try_from(advice.clone()).expect("the advice is one line of ASCII");
-    let mut reply = refusal::reply(Refusal::BadInput(advice));
+    with_advice(Refusal::BadInput(advice.clone()), &advice)
+}
+
+/// The advice is in the status line, since `:http:` shows no body.
+fn with_advice(refusal: Refusal, advice: &str) -> Response {
+    let reason = ReasonPhrase::try_from(advice.as_bytes()).expect("advice is one line of ASCII");
+    let mut reply = refusal::reply(refusal);
     reply.extensions_mut().insert(reason);
     reply
 }
@@ -84,7 +95,7 @@ impl Propfind {
         };
         // It would keep an old frame in place of its retake.
         if is_rclone(&request.headers) && !String::from_utf8_lossy(&body).contains(OWNCLOUD) {
-            return Err(advise_rclone("With this vendor rclone compares only sizes").into());
+            return Err(advise_rclone("With this vendor rclone may compare only sizes").into());
         }
         let name = request.uri.path().rsplit('/').next().unwrap_or_default();
         let address = match name {

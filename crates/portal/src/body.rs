@@ -89,7 +89,7 @@ impl Outgoing {
                     let file = &rest.source.file;
                     words::log(file.capability().id(), file.path(), &refusal);
                     rest.source.download.iter().for_each(|it| it.fail(&refusal));
-                    rest.unsent.cut_reply_short().await;
+                    rest.unsent.cut_short().await;
                     Err(refusal)
                 }
             }

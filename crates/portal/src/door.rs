@@ -15,6 +15,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -43,6 +44,7 @@ struct Greeter {
     strangers: Laggards,
     /// Keeps a flood of handshakes from starving the viewers.
     handshakes: Throttle,
+    stopped: SetOnce<()>,
 }
 
 impl Door {
@@ -53,7 +55,8 @@ impl Door {
         let listener = socket.listen(MAX_STRANGERS as u32)?;
         // They get a quarter of the files.
         let strangers = Laggards::new(file_limit().min(4 * MAX_STRANGERS));
-        let greeter = Arc::new(Greeter { tls, strangers, handshakes: Throttle::default() });
+        let (handshakes, stopped) = (Throttle::default(), SetOnce::new());
+        let greeter = Arc::new(Greeter { tls, strangers, handshakes, stopped });
         Ok(Self { address: listener.local_addr()?, listener, greeter })
     }
 
@@ -74,7 +77,9 @@ impl Door {
                 }
             }
         };
-        connections.shutdown().await;
+        drop(self.listener);
+        _ = self.greeter.stopped.set(());
+        while connections.join_next().await.is_some() {}
         stopped
     }
 }
@@ -83,7 +88,20 @@ impl Greeter {
     /// Nothing is logged, as anyone can make a connection fail.
     async fn attend(self: Arc<Self>, tcp: TcpStream, site: Arc<Site>) -> io::Result<()> {
         let visit = Visit::default();
-        let mut talk = pin!(self.talk(tcp, &site, &visit));
+        let wound_up = async {
+            self.stopped.wait().await;
+            visit.wind_up().await;
+        };
+        tokio::select! {
+            biased;
+            () = wound_up => Ok(()),
+            ended = self.host(tcp, &site, &visit) => ended,
+        }
+    }
+
+    /// Talks for as long as the caller may stay.
+    async fn host(&self, tcp: TcpStream, site: &Site, visit: &Visit) -> io::Result<()> {
+        let mut talk = pin!(self.talk(tcp, site, visit));
         let until_seated = async {
             tokio::select! {
                 ended = &mut talk => Some(ended),

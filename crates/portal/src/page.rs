@@ -12,7 +12,7 @@ use countdown_model::{Outcome, Refusal, SharePath};
 use serde_json::json;
 
 use crate::folder::{Folder, top};
-use crate::room::Reservation;
+use crate::room::{EarlierRows, Reservation};
 use crate::words::{self, Words};
 use crate::{media, order};
 
@@ -94,7 +94,7 @@ pub async fn folder(
 ) -> Result<Response, Refusal> {
     let [mut folders, mut files] = [Tally::default(), Tally::default()];
     // A later page is sorted out from among all the rows before it.
-    let mut room_for_earlier = Vec::new();
+    let mut earlier = EarlierRows::default();
     loop {
         let mut earlier_bytes = 0;
         for entry in listed.entries {
@@ -105,7 +105,7 @@ pub async fn folder(
             }
             tally.add(entry, first);
         }
-        room_for_earlier.push(folder.link.room.for_rows(earlier_bytes)?);
+        folder.link.room.for_rows(&mut earlier, earlier_bytes).await?;
         let Some(cursor) = listed.next else { break };
         listed = folder.next_page(&cursor).await?;
     }

@@ -23,6 +23,8 @@ const LISTINGS_OF_A_LINK: u32 = 96 * MIB;
 const LARGE_LISTING: u32 = 64 * MIB;
 /// One page of a listing: as it arrives, as entries, and as text.
 const LISTING: u32 = 6 * MIB;
+/// A link's pages that keep more than this of earlier rows are built one at a time.
+const FEW_ROWS: u32 = 4 * MIB;
 const ENTRIES_PER_KIB: u64 = 2;
 /// A request that gets no room in this time is refused.
 const WAIT_LIMIT: Duration = Duration::from_secs(30);
@@ -34,6 +36,15 @@ pub struct Budget(Arc<Semaphore>);
 pub struct Room {
     budget: Budget,
     for_listings: Arc<Semaphore>,
+    /// One permit, for the page that may keep more than [`FEW_ROWS`].
+    turn: Arc<Semaphore>,
+}
+
+/// Memory for the rows that come before a page.
+#[derive(Default)]
+pub struct EarlierRows {
+    memory: Vec<OwnedSemaphorePermit>,
+    turn: Option<OwnedSemaphorePermit>,
 }
 
 /// Memory for a listing and the text that is made of it, from its link's part and from the budget.
@@ -51,6 +62,7 @@ impl Budget {
         Room {
             budget: self.clone(),
             for_listings: Arc::new(Semaphore::new(LISTINGS_OF_A_LINK as usize)),
+            turn: Arc::new(Semaphore::new(1)),
         }
     }
 }
@@ -62,11 +74,18 @@ impl Room {
         (self.budget.0.available_permits() >= KEPT_FOR_LISTINGS as usize).then_some(block)
     }
 
-    /// Memory for more rows than a listing's own. Its holder waits for no viewer, so it does not count
-    /// as the link's.
-    pub fn for_rows(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
-        let wanted = bytes.div_ceil(1 << 10).try_into().map_err(|_| full())?;
-        self.budget.0.clone().try_acquire_many_owned(wanted).map_err(|_| full())
+    /// Adds `bytes` to `rows`. The holder of the turn waits for no viewer and for no memory, so others
+    /// may wait for it, and its rows do not count as the link's.
+    pub async fn for_rows(&self, rows: &mut EarlierRows, bytes: usize) -> Result<(), Refusal> {
+        let wanted = bytes.div_ceil(1 << 10);
+        let held: usize = rows.memory.iter().map(OwnedSemaphorePermit::num_permits).sum();
+        if rows.turn.is_none() && held + wanted > FEW_ROWS as usize {
+            let turn = timeout(WAIT_LIMIT, self.turn.clone().acquire_owned()).await;
+            rows.turn = Some(turn.ok().and_then(Result::ok).ok_or_else(full)?);
+        }
+        let wanted = wanted.try_into().map_err(|_| full())?;
+        rows.memory.push(self.budget.0.clone().try_acquire_many_owned(wanted).map_err(|_| full())?);
+        Ok(())
     }
 
     /// Waits its turn. The caller must hold no reservation, or all could wait for each other.
@@ -135,6 +154,26 @@ mod tests {
         assert!(listing(&other).is_some());
         pages.pop();
         assert!(page().is_some());
+    }
+
+    #[tokio::test]
+    async fn late_pages_of_one_link_wait_for_each_other_and_leave_room_for_another_links() {
+        let budget = Budget::new();
+        let [busy, other] = [(); 2].map(|()| budget.room_for_a_link());
+        let page = async |room: &Room, mib: usize| {
+            let mut rows = EarlierRows::default();
+            for _ in 0..mib {
+                room.for_rows(&mut rows, 1 << 20).await.unwrap();
+            }
+            rows
+        };
+        let first = page(&busy, 150).await;
+        let mut waiting = Vec::from_iter((0..3).map(|_| Box::pin(page(&busy, 150))));
+        let wait = |page| tokio::task::unconstrained(page).now_or_never().is_none();
+        assert!(waiting.iter_mut().all(wait));
+        let _beside = [page(&busy, 4).await, page(&other, 150).await];
+        drop(first);
+        futures::future::join_all(waiting.into_iter().map(|page| page.map(drop))).await;
     }
 
     #[tokio::test]

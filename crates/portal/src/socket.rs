@@ -34,9 +34,9 @@ struct Queue {
     unflushed: u64,
     /// What the kernel has taken since the server got that chunk.
     written: u64,
-    /// Whether the current reply is to end as soon as all that it was given has left.
-    is_refused: bool,
-    /// The body that waits for a flush.
+    /// Whether the server gets no more chunks, and its replies end as soon as all have left.
+    is_closing: bool,
+    /// The connection's task, if it waits for a flush.
     waiting: Option<Waker>,
 }
 
@@ -60,15 +60,7 @@ impl Unsent {
 
     /// Waits until the server has written all that it was given.
     pub async fn flushed(&self) {
-        poll_fn(|cx| {
-            let mut queue = self.0.lock();
-            if queue.unflushed == 0 && !queue.is_refused {
-                return Poll::Ready(());
-            }
-            queue.waiting = Some(cx.waker().clone());
-            Poll::Pending
-        })
-        .await;
+        self.until(|queue| queue.unflushed == 0 && !queue.is_closing).await;
     }
 
     /// The server, which has [flushed](Self::flushed), is about to be given `length` bytes from `offset`.
@@ -78,15 +70,29 @@ impl Unsent {
         (queue.unflushed, queue.written) = (length, 0);
     }
 
-    /// Ends the reply once all that the server was given has left, so that it counts to the byte.
-    pub async fn cut_reply_short(&self) {
-        self.0.lock().is_refused = true;
-        self.flushed().await;
+    /// Ends the replies once all that the server was given has left, so that they count to the byte.
+    /// The server must run meanwhile, in the same task. The connection is of no use afterwards.
+    pub async fn cut_short(&self) {
+        self.0.lock().is_closing = true;
+        self.until(|queue| queue.current.is_none() && queue.given.is_empty()).await;
     }
 
     pub fn end_reply(&self) {
         let Queue { current, given, .. } = &mut *self.0.lock();
         given.extend(current.take());
+    }
+
+    /// Waits for a flush after which the queue `is_ready`.
+    async fn until(&self, is_ready: impl Fn(&Queue) -> bool) {
+        poll_fn(|cx| {
+            let mut queue = self.0.lock();
+            if is_ready(&queue) {
+                return Poll::Ready(());
+            }
+            queue.waiting = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await;
     }
 }
 
@@ -173,17 +179,17 @@ impl AsyncWrite for Socket {
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let mut queue = self.unsent.0.lock();
         queue.unflushed = 0;
-        if queue.is_refused || !queue.given.is_empty() {
+        if queue.is_closing || !queue.given.is_empty() {
             ready!(self.poll_sent(cx))?;
             queue.given.drain(..).for_each(Tally::complete);
         }
-        if std::mem::take(&mut queue.is_refused)
-            && let Some(refused) = queue.current.take()
+        if queue.is_closing
+            && let Some(last) = queue.current.take()
         {
-            refused.cut_off(0, 0);
+            last.cut_off(0, 0);
         }
-        if let Some(body) = queue.waiting.take() {
-            body.wake();
+        if let Some(task) = queue.waiting.take() {
+            task.wake();
         }
         Poll::Ready(Ok(()))
     }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::links::{Link, Seat};
 use crate::socket::Unsent;
 
-/// For a request that is under way to be told of the revocation, before its connection is closed.
+/// For a reply that is under way to end in good order, before a revocation or a stop closes its connection.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -36,6 +36,11 @@ impl Visit {
     /// Completes when a request has shown a link that is not revoked.
     pub async fn seated(&self) {
         self.seat.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    /// Lets the bytes that are on their way leave, so that a resumed download counts as delivered.
+    pub async fn wind_up(&self) {
+        _ = tokio::time::timeout(LAST_WORDS, self.unsent.cut_short()).await;
     }
 
     /// Completes when the link of its seat is revoked, whether or not the viewer is reading.

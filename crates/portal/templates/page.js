@@ -98,6 +98,7 @@ function close() {
   main.append(stage);
   shown?.removeAttribute("aria-current");
   if (hadFocus) shown?.focus();
+  main.querySelector("li[data-gone]")?.remove();
   shown = null;
 }
 
@@ -180,16 +181,23 @@ function isListed(version) {
   return !version || version <= Number(main.dataset.version);
 }
 
-// Shows the newest version's list. Calls that overlap share one request.
+// Shows the newest version's list, or gives the words for why not. Calls that overlap share one request.
 let listing = null;
 function listAgain() {
   return (listing ??= replaceList().finally(() => (listing = null)));
 }
 
 async function replaceList() {
-  const text = await fetch(location.href).then((it) => it.text()).catch(() => "");
+  let text;
+  try {
+    const reply = await fetch(location.href, { headers: JSON_REPLY });
+    if (!reply.ok) return (await reply.json()).refusal;
+    text = await reply.text();
+  } catch {
+    return INTERRUPTED;
+  }
   const page = new DOMParser().parseFromString(text, "text/html").querySelector("main[data-version]");
-  if (!page) return;
+  if (!page) return INTERRUPTED;
   main.dataset.version = page.dataset.version;
   const [focused, showsSums] = [document.activeElement, main.querySelector("#sums:checked")];
   for (const part of [".summary", ".pages", "footer"]) main.querySelector(part).replaceWith(page.querySelector(part));
@@ -199,6 +207,7 @@ async function replaceList() {
   const rows = [...page.querySelectorAll("li")];
   const place = rows.findIndex((row) => row.querySelector("a").getAttribute("href") === shown?.getAttribute("href"));
   [...list.children].filter((it) => it !== kept).forEach((it) => it.remove());
+  kept?.toggleAttribute("data-gone", place < 0);
   if (place >= 0) {
     [...kept.children].filter((it) => it !== stage).forEach((it) => it.remove());
     stage.before(...rows[place].children);
@@ -227,12 +236,22 @@ async function newest(anchor) {
 }
 
 // Keeps the list of a link that follows its share in step with `version`, or says that it is behind.
-async function follow(version) {
+// It spends none of the `reads` that the listed files need.
+async function follow({ version, reads }) {
   if (isListed(version)) return;
-  if (!document.hidden && unaskedLists++ < UNASKED_LISTS) await listAgain();
+  const needed = [...main.querySelectorAll("li")].reduce((sum, row) => sum + Number(row.dataset.reads), 0);
+  if (!document.hidden && reads > needed && unaskedLists++ < UNASKED_LISTS) await listAgain();
   const isBehind = !isListed(version);
   main.querySelector(".summary span").hidden = isBehind;
   main.querySelector(".summary button").hidden = !isBehind;
+}
+
+// Its failure names no file that could be checked, so the notice stays until the next click.
+async function listOnRequest() {
+  dismissed = null;
+  const words = await listAgain();
+  if (words) setFailure({ words: { ...words, may_pass: false } });
+  else if (!failure?.recover) setFailure(null);
 }
 
 // The row of a symbolic link has none.
@@ -345,7 +364,7 @@ addEventListener("click", ignoreRepeat, true);
 addEventListener("dblclick", ignoreRepeat, true);
 
 main.addEventListener("click", async (event) => {
-  if (event.target.closest(".summary button")) return listAgain();
+  if (event.target.closest(".summary button")) return listOnRequest();
   const clicked = event.target.closest("a[data-element], a[download]");
   if (!clicked || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
@@ -377,9 +396,9 @@ async function poll() {
   const isIdle = document.hidden && stage.hidden && !downloads.size;
   if (isPolling || isIdle || main.classList.contains("ended")) return;
   isPolling = true;
-  const { version } = await checkLink(main.dataset.version ? "&version" : "");
+  const status = await checkLink(main.dataset.version ? "&version" : "");
   isPolling = false;
-  follow(version);
+  follow(status);
   checkFailure();
 }
 setInterval(poll, STATUS_INTERVAL_MS);

@@ -114,8 +114,13 @@ fn the_page_says_so_when_its_link_is_used_up_or_is_revoked_during_playback() {
     make_movie(&cluster);
     cluster.share(&[]);
     let portal = Portal::start(&cluster);
-    let link = portal.link("--path dailies --reads 80");
     let browser = Chromium::start(&cluster);
+    // This count may run out before the movie has begun to play.
+    browser.open(&portal.link("--path dailies --reads 20").url);
+    browser.click(".open");
+    browser.wait_for_text("This link is used up");
+
+    let link = portal.link("--path dailies --reads 80");
     browser.open(&link.url);
     browser.wait_for_text("More than this link has left");
     browser.click(".open");

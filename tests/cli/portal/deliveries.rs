@@ -1,6 +1,9 @@
 //! A `delivered` row stands for one whole file that has left the portal's machine.
 
-use rustix::process::Signal;
+use std::io::Read;
+use std::net::TcpStream;
+
+use rustix::process::{Signal, kill_process};
 
 use super::{Link, Portal, skip_head};
 use crate::common::{Cluster, MIB, Ran, eventually};
@@ -73,6 +76,16 @@ fn downloads_in_parts_get_a_row_each_however_their_parts_are_ordered() {
     assert_eq!(delivered(&link), ["resumed", "resumed", "scattered", "last"]);
 }
 
+/// Waits until the portal's kernel holds bytes for which `viewer` has no room.
+fn await_shut_window(viewer: &TcpStream) {
+    let port = format!(":{:04X} ", viewer.local_addr().unwrap().port());
+    // The timer 4 probes a window of nothing.
+    let is_probing = |row: &str| row.contains(&format!("{port}01 ")) && row.contains(" 04:");
+    eventually("the viewer's window is shut", || {
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(is_probing).then_some(())
+    });
+}
+
 #[test]
 fn no_byte_counts_for_a_delivery_that_was_on_its_way_when_the_portal_or_the_viewer_ended() {
     let cluster = Cluster::new();
@@ -83,14 +96,8 @@ fn no_byte_counts_for_a_delivery_that_was_on_its_way_when_the_portal_or_the_view
         let viewer = skip_head(portal.stall(&link, "cut"));
         // A peek makes no room for what the portal's kernel still holds.
         let peek = || viewer.peek(&mut vec![0; 20 * MIB]).unwrap();
-        let port = format!(":{:04X} ", viewer.local_addr().unwrap().port());
-        let got = eventually("the viewer's window is shut", || {
-            let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
-            // The timer 4 probes a window of nothing.
-            let is_probing =
-                |row: &str| row.contains(&format!("{port}01 ")) && row.contains(" 04:");
-            sockets.lines().any(is_probing).then(peek)
-        });
+        await_shut_window(&viewer);
+        let got = peek();
         signal.into_iter().for_each(|signal| portal.restart(signal));
         let got = got.max(peek());
         drop(viewer);
@@ -100,4 +107,24 @@ fn no_byte_counts_for_a_delivery_that_was_on_its_way_when_the_portal_or_the_view
         link.get("cut", &["-r", &format!("0-{got}")]);
         link.deliveries_up_to("cut");
     }
+}
+
+#[test]
+fn a_download_that_is_resumed_after_a_stop_is_delivered_if_its_viewer_was_reading() {
+    let cluster = Cluster::new();
+    cluster.share(&[("cut", 40 * MIB), ("last", 1)]);
+    let mut portal = Portal::start(&cluster);
+    let link = portal.link("--reads 100");
+    let mut viewer = skip_head(portal.stall(&link, "cut"));
+    await_shut_window(&viewer);
+    kill_process(portal.process.pid(), Signal::TERM).unwrap();
+    while TcpStream::connect(&portal.address).is_ok() {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    let got = viewer.read_to_end(&mut Vec::new()).unwrap();
+    portal.restart(Signal::TERM);
+    link.get("cut", &["-r", &format!("{}-", got + 1)]);
+    assert_eq!(delivered(&link), ["last"]);
+    link.get("cut", &["-r", &format!("{got}-{got}")]);
+    link.deliveries_up_to("cut");
 }

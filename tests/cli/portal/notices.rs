@@ -6,7 +6,7 @@ use serde_json::json;
 use super::Portal;
 use super::browser::{PLAYS, make_movie};
 use super::chromium::Chromium;
-use super::page_state::made_by;
+use super::page_state::{SOUND, made_by};
 use super::versions::await_file;
 use crate::common::Cluster;
 use crate::one_version::publish;
@@ -128,6 +128,46 @@ fn a_list_follows_its_share_and_asks_before_an_idle_page_would_use_up_the_link()
     browser.click(".summary button");
     browser.wait_until(&format!("{NAMES}.includes('4')"));
     browser.wait_for_text("always the newest version");
+}
+
+#[test]
+fn a_page_spends_nothing_unasked_that_its_files_need_and_says_why_a_newer_list_fails() {
+    let cluster = made_by("mkdir out; truncate -s 5M out/cut");
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--reads 5 --follow");
+    let browser = Chromium::start(&cluster);
+    browser.open(&format!("{}out/", link.url));
+    publish(&cluster, ": > out/new");
+    browser.wait_until(&format!("!$('.summary button').hidden || {NAMES}.includes('new')"));
+    assert_eq!(browser.eval(NAMES), json!(["cut"]));
+
+    publish(&cluster, "mv out moved");
+    link.run("top-up --reads 1000");
+    await_file(&link, "moved/new");
+    browser.click(".summary button");
+    browser.wait_for_text("This link has no such file");
+    publish(&cluster, "mv moved out");
+    await_file(&link, "out/new");
+    browser.eval("$('.summary button').click()");
+    browser.wait_until(&format!("$('#notice').hidden && {NAMES}.includes('new')"));
+}
+
+#[test]
+fn a_player_goes_on_while_its_list_follows_and_the_row_of_a_deleted_file_goes_with_it() {
+    let cluster = made_by(&format!("{SOUND}=60 mix.wav"));
+    let portal = Portal::start(&cluster);
+    let browser = Chromium::start(&cluster);
+    browser.open(&portal.link("--reads 1000 --follow").url);
+    browser.click(".open.audio");
+    browser.wait_until("$('audio').currentTime > 0");
+    browser.eval("void Object.assign($('audio'), {id: 'same', loop: true})");
+    publish(&cluster, ": > a; : > z");
+    browser.wait_until(&format!("{NAMES}.join() == 'a,mix.wav,notes,z'"));
+    assert_eq!(browser.eval("$('li #same').paused"), false);
+    publish(&cluster, "rm mix.wav; : > b");
+    browser.wait_until(&format!("{NAMES}.includes('b')"));
+    browser.press('\u{e00c}');
+    assert_eq!(browser.eval(NAMES), json!(["a", "b", "notes", "z"]));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::common::{Cluster, eventually};
 use crate::one_version::publish;
 
 const NO_NOTICE: &str = "$('#notice').hidden";
-const SOUND: &str = "ffmpeg -v error -y -f lavfi -i sine=r=8000:d";
+pub(super) const SOUND: &str = "ffmpeg -v error -y -f lavfi -i sine=r=8000:d";
 const PICTURE: &str = "ffmpeg -v error -y -f lavfi -i testsrc=s=64x48 -frames:v 1";
 
 /// A share with the files that a shell command makes.

@@ -203,6 +203,25 @@ fn a_retake_of_the_same_size_and_second_is_copied_and_nothing_else() {
 }
 
 #[test]
+fn rclone_is_told_how_to_copy_a_large_file_that_has_changed() {
+    let cluster = Cluster::new();
+    cluster.share(&[("shot/movie", 4 << 20)]);
+    let (_servers, urls) = servers(&cluster, "--reads 999 --follow");
+    let sync = |place: usize, options: &str| {
+        let line = format!("sync {options}--multi-thread-cutoff 1M :webdav:shot got-{place}");
+        rclone(&cluster, &urls[place], &line)
+    };
+    [0, 1].into_iter().for_each(|place| _ = succeeds(sync(place, "")));
+    change(&cluster, &urls, "echo more >> shot/movie");
+    for place in [0, 1] {
+        let (ran, advice) = (sync(place, ""), "--multi-thread-streams 0");
+        assert!(ran.code != 0 && ran.stderr.contains(advice), "{}", ran.stderr);
+        succeeds(sync(place, &format!("{advice} ")));
+        assert_eq!(shell(&cluster, &format!("diff -r reel/shot got-{place}")), "");
+    }
+}
+
+#[test]
 fn rclones_caching_mount_gives_a_file_whole_that_has_changed_its_size_or_fails() {
     let cluster = Cluster::new();
     cluster.share(&[("grows", 100), ("shrinks", 200), ("stays", 9)]);
