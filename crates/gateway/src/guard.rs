@@ -1,13 +1,15 @@
 //! Keeps other users of the machine, and pages in its browsers, away from the capability.
 
+use std::fmt::Display;
 use std::net::IpAddr;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
 use countdown_model::{Refusal, SharePath};
 use headers::{HeaderMapExt, Host};
-use percent_encoding::percent_decode_str;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
+const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 const PAGE_POLICY: &str = "sandbox allow-same-origin allow-downloads; default-src 'none'; \
                            img-src 'self'; media-src 'self'";
 
@@ -35,6 +37,11 @@ pub fn split_secret(target: &str) -> (&str, &str) {
 pub fn decode_path(path: &str) -> Result<SharePath, Refusal> {
     let path = percent_decode_str(path).decode_utf8();
     path.map_err(|_| Refusal::BadInput("the path is not UTF-8".into()))?.parse()
+}
+
+/// A name as one part of a URL.
+pub fn encode_name(name: &str) -> impl Display {
+    utf8_percent_encode(name, RESERVED)
 }
 
 /// Keeps a reply out of caches, and a shared page from running or leaking the base URL.

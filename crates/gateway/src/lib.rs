@@ -35,9 +35,9 @@ mod webdav;
 
 /// The rules of HTTP that any server of a capability's files needs. The portal has them too.
 pub mod http {
-    pub use crate::guard::{confine, decode_path, is_loopback, split_secret};
+    pub use crate::guard::{confine, decode_path, encode_name, is_loopback, split_secret};
     pub use crate::head::{FileRequest, Head, Piece};
-    pub use crate::listing::{encode_name, none_if_broken};
+    pub use crate::listing::none_if_broken;
     pub use crate::parts::PartsRecord;
     pub use crate::range::Wanted;
     pub use crate::refusal::reply as refusal_reply;

@@ -1,6 +1,6 @@
 //! Folders and entries: JSON for programs, a page for browsers, and XML for rclone.
 
-use std::fmt::{Display, Write};
+use std::fmt::Write;
 
 use axum::Json;
 use axum::http::request::Parts;
@@ -10,13 +10,11 @@ use countdown_client::{BlockReader, Capability, Described, Entry, FileEntry, Kin
 use countdown_model::{Outcome, Refusal, SharePath, escape};
 use html_escape::encode_safe;
 use parking_lot::Mutex;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
+use crate::guard::encode_name;
 use crate::routes::Route;
 use crate::webdav::{self, Propfind};
-
-const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
 #[derive(Serialize)]
 struct Row<'a> {
@@ -154,11 +152,6 @@ impl<'a> Row<'a> {
         described.size.get_or_insert(0);
         Self { described, entries: None, path: None, outside: false }
     }
-}
-
-/// A name as one part of a URL.
-pub fn encode_name(name: &str) -> impl Display {
-    utf8_percent_encode(name, RESERVED)
 }
 
 fn page(path: &SharePath, entries: &[Entry]) -> String {

@@ -16,7 +16,7 @@ use countdown_model::{Refusal, ShareId, SharePath};
 use hyper::ext::ReasonPhrase;
 use tokio::time::timeout;
 
-use crate::listing::encode_name;
+use crate::guard::encode_name;
 use crate::parts::PartsRecord;
 use crate::refusal;
 use crate::resuming::{Part, Sent};
