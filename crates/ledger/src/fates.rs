@@ -34,6 +34,11 @@ impl Ledger {
         Some(Link { id, holder: Some(cap.holder), parent, issue: cap.audit_row })
     }
 
+    /// The row at which `slot` was issued, before any renewal. 0 if that is forgotten.
+    pub(crate) fn first_issue(&self, slot: Slot) -> u64 {
+        self.link(self.renewals.place(self.caps.id(slot)).0).map_or(0, |first| first.issue)
+    }
+
     pub(crate) fn note_forfeit(&mut self, leaf: Slot, units: u64) {
         if units > 0 {
             self.fates.add_forfeit(self.caps.id(leaf), self.caps[leaf].audit_row, units);

@@ -177,11 +177,6 @@ impl Ledger {
         ended
     }
 
-    /// The row at which `slot` was issued, before any renewal. 0 if that is forgotten.
-    pub(crate) fn first_issue(&self, slot: Slot) -> u64 {
-        self.link(self.renewals.place(self.caps.id(slot)).0).map_or(0, |first| first.issue)
-    }
-
     /// Takes every share from `device`. Those that only it owned go to `heir`, and are returned.
     pub(crate) fn pass_on_shares(
         &mut self,
