@@ -206,7 +206,10 @@ async fn add(
 }
 
 fn is_unlisted(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Refusal::Unavailable(_) | Refusal::NoPeer))
+    matches!(
+        error.downcast_ref(),
+        Some(Refusal::Unavailable(_) | Refusal::Unheld(_) | Refusal::NoPeer)
+    )
 }
 
 async fn appoint(
