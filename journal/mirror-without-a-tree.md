@@ -40,7 +40,7 @@ The tree showed an earlier take of a lost file in silence. An export leaves the 
 
 ## What is left
 
-- [A third program's cache of a gateway](bugs/unshare-counts-a-cache-of-a-gateway.md) counts as a copy, which release 0.7 refused.
+- [rclone's cache of a gateway](bugs/unshare-counts-a-cache-of-a-gateway.md) counted as a copy, and is refused again. Another client's would count, if it held the whole share for 3 s after the revocation.
 - So would a filesystem that is written to show a store's objects under their names. A mount of a single object is refused.
 - The tree was a second name for each object, so deleting `countdown-objects` by hand lost nothing. Now the mirror fetches those files again.
 

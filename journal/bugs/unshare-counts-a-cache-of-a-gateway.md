@@ -1,6 +1,6 @@
 # `unshare` takes rclone's cache of a gateway for a copy
 
-Area: pruning. State: open.
+Area: pruning. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ An owner has lost its folder, and shares an `rclone mount --vfs-cache-mode full`
 
 ## Fix
 
-None. Take over with `mirror export` or `get`.
+rclone gives a remote that has no size exactly 1 PiB, and a mount of that size does not count. So a true copy on such a remote, as on S3, still needs `--last-copy`, as in release 0.7. Another client that keeps a whole gateway in its cache, as davfs2 may, would still count. That was not tried.
 
 ## Test
 
-`scripts/known-bugs/operator/unshare-counts-a-cache-of-a-gateway.py` is expected to fail.
+`unshare_does_not_count_on_rclones_cache_of_a_gateway` in `tests/cli/pruning/last_copies.rs`. Its story showed the bug as a script before the fix.

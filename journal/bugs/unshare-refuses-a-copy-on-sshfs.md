@@ -16,7 +16,7 @@ A file is known again by its status time, which these mounts make up.
 
 ## Fix
 
-[A mirror keeps no tree](../mirror-without-a-tree.md), so there is none to view, and a folder that hashes rightly counts whatever its times. On such a mount, `unshare --revoke` hashes it again after the revocation. A mount of a single file does not count, as it could show an object. [A third program's cache](unshare-counts-a-cache-of-a-gateway.md) now does.
+[A mirror keeps no tree](../mirror-without-a-tree.md), so there is none to view, and a folder that hashes rightly counts whatever its times. On such a mount, `unshare --revoke` hashes it again after the revocation. A mount of a single file does not count, as it could show an object. Nor does [rclone's cache](unshare-counts-a-cache-of-a-gateway.md).
 
 ## Tried before
 

@@ -334,6 +334,24 @@ fn unshare_does_not_count_on_a_mirrors_object_that_is_mounted_in_a_files_place()
 }
 
 #[test]
+fn unshare_does_not_count_on_rclones_cache_of_a_gateway() {
+    let cluster = show();
+    let cap = cluster.admin().ok("grant reel --to admin --reads 1000");
+    cluster.stop("admin");
+    let script = format!(
+        r#"rm -r reel; mkdir view; "$@" gateway {cap} >url 2>log & gateway=$!
+        trap 'umount -l view; kill $gateway' EXIT; until [ -s url ]; do sleep 0.1; done
+        rclone mount --config '' --cache-dir cache --vfs-cache-mode full --webdav-vendor owncloud \
+            --webdav-url "$(head -1 url | grep -o 'http.*')" :webdav: view >log 2>&1 &
+        until [ -e view/one ]; do sleep 0.1; done; cat view/*/cut >/dev/null
+        "$@" share view --name reel --wait --settle 0 >&2; "$@" unshare reel --revoke >&2"#
+    );
+    let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+    assert!(ran.code == 2 && ran.stderr.contains("on a mount"), "{ran:?}");
+    assert!(has(&cluster, OBJECTS, "one/cut"));
+}
+
+#[test]
 fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
     let cluster = show();
     let (admin, cap) = (cluster.admin(), cluster.grant(1_000));

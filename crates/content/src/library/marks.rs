@@ -14,6 +14,8 @@ use rustix::fs::{AtFlags, FsWord, Mode, OFlags, StatxAttributes, StatxFlags};
 
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 const OVERLAY_MAGIC: FsWord = 0x794c_7630;
+/// The size that rclone gives a remote that has none, such as a gateway. Its cache outlasts a revocation.
+const UNKNOWN_BYTES: u64 = 1 << 50;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
 
@@ -68,9 +70,10 @@ pub(super) fn ground_of(file: &File, fronts: &Fronts) -> Ground {
     let (Ok(found), Ok(disk)) = (rustix::fs::fstat(file), rustix::fs::fstatfs(file)) else {
         return Ground::View;
     };
+    // Countdown's mount says that it has one block. sshfs and the like pass a size on.
+    let bytes = disk.f_blocks.saturating_mul(disk.f_frsize as u64);
     match disk.f_type {
-        // Countdown's mount says that it has one block, and sshfs and the like pass that on.
-        FUSE_MAGIC if disk.f_blocks == 1 => Ground::View,
+        FUSE_MAGIC if disk.f_blocks == 1 || bytes == UNKNOWN_BYTES => Ground::View,
         FUSE_MAGIC if rustix::fs::major(found.st_dev) == 0 => Ground::Program,
         OVERLAY_MAGIC if as_shown(file).is_none() => Ground::View,
         _ => Ground::Disk,
