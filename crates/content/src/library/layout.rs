@@ -32,9 +32,9 @@ use std::sync::Arc;
 use countdown_model::{Hash, Name, ShareId};
 use parking_lot::Mutex;
 
+use super::LibraryError;
 use super::inventory::Inventory;
 use super::small_files::{is_draft, names_in, read, remove, write};
-use super::{Library, LibraryError};
 use crate::codec::Format;
 
 const KEY: Format = Format { magic: *b"CNTDNKEY", version: 1 };
@@ -199,7 +199,7 @@ impl ShareDir {
 
     /// The share's store, as it is now reached without links.
     pub fn store(&self) -> PathBuf {
-        resolved(&Library::store_in(&self.home, &self.name))
+        resolved(&store_in(&self.home, &self.name))
     }
 
     /// Has the inventory show what other processes have done.
@@ -315,18 +315,16 @@ impl ShareDir {
     }
 }
 
-impl Library {
-    /// The store that `home` uses for the share `name`. It need not exist.
-    pub fn store_in(home: &Path, name: &Name) -> PathBuf {
-        let place = home.join(STORES).join(name.as_str());
-        let choice = fs::read_to_string(Self::store_choice(home, name)).unwrap_or_default();
-        if choice.is_empty() { place } else { place.join(choice) }
-    }
+/// The store that `home` uses for the share `name`. It need not exist.
+pub(super) fn store_in(home: &Path, name: &Name) -> PathBuf {
+    let place = home.join(STORES).join(name.as_str());
+    let choice = fs::read_to_string(store_choice(home, name)).unwrap_or_default();
+    if choice.is_empty() { place } else { place.join(choice) }
+}
 
-    /// The file that names that store, if it is a folder inside `mirrors/NAME`.
-    pub fn store_choice(home: &Path, name: &Name) -> PathBuf {
-        home.join("stores").join(name.as_str())
-    }
+/// The file that names that store, if it is a folder inside `mirrors/NAME`.
+pub(super) fn store_choice(home: &Path, name: &Name) -> PathBuf {
+    home.join("stores").join(name.as_str())
 }
 
 /// Whether `folder` has the stores of some device. Those of releases before 0.5 have no mark.

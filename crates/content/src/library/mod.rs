@@ -48,7 +48,7 @@ mod suspects;
 mod withheld;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use countdown_model::command::Version;
@@ -172,6 +172,16 @@ impl Library {
         version.metadata().map_err(LibraryError::store(&version))?;
         self.layout.bind(share, root, name)?;
         problems::clear(&share_dir)
+    }
+
+    /// The store that `home` uses for the share `name`. It need not exist.
+    pub fn store_in(home: &Path, name: &Name) -> PathBuf {
+        layout::store_in(home, name)
+    }
+
+    /// The file that names that store, if it is a folder inside `mirrors/NAME`.
+    pub fn store_choice(home: &Path, name: &Name) -> PathBuf {
+        layout::store_choice(home, name)
     }
 }
 
