@@ -100,3 +100,11 @@ pub(crate) fn is_mount_point(folder: &Path) -> bool {
     rustix::fs::statx(CWD, folder, AtFlags::empty(), StatxFlags::TYPE)
         .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
+
+/// The folder need not exist.
+pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    match folder.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
+    }
+}

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::copying::{self, Wanted, has_bytes, in_parts};
 use crate::laying_out::{self, Placed, naming};
-use crate::names::{Names, Stored, stored_versions};
+use crate::names::{Names, Stored};
 use crate::store::{Store, is_a_mirrors_own};
 use crate::{ShareRecords, groups, local};
 
@@ -79,8 +79,10 @@ impl Export<'_> {
 
         let library = Library::open(home.library_dir())?;
         let total_bytes = all.iter().filter_map(|it| Some(it.kind.file()?.size)).sum();
+        let stores =
+            [Store(home).own_names(share)].into_iter().chain(groups::unused_stores(home, share));
         let writer = Writer {
-            objects: Store(home).all_objects(share),
+            objects: stores.map(|it| it.objects()).collect(),
             mirrored: library.mirrored(share, Default::default(), Vec::new())?,
             adopted: Store(home).all_adopted(Some(share))?,
             versions: &versions,
@@ -108,7 +110,7 @@ impl Export<'_> {
 
     /// The one to export, and then the earlier ones.
     fn versions(&self) -> Result<Vec<Stored>, Refusal> {
-        let mut all = stored_versions(self.home, self.share)?;
+        let mut all = ShareRecords::new(self.home).versions_at_hand(self.share)?;
         if all.first().is_none_or(|it| it.is_only_in_store) {
             let others = groups::unused_stores(self.home, self.share);
             let others = Vec::from_iter(others.iter().map(|it| Names(it).versions(self.share)));

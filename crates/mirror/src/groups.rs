@@ -13,45 +13,17 @@
 //! A store inside the home is copied with it, and so follows it into any group.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
 
 use countdown_content::Library;
 use countdown_host::{durable, files};
 use countdown_model::{GroupId, Name, Refusal};
 use countdown_wire::Home;
 
-use crate::own_names::{OwnNames, names_in};
+use crate::disks::names_in;
+use crate::local;
+use crate::own_names::{GROUP_MARK, NESTED, OwnNames, group_of_home};
 use crate::store::Store;
-use crate::{ShareRecords, local};
-
-const NESTED: &str = "group-";
-/// Release 0.7 also wrote a home's inode and path there.
-const GROUP_MARK: &str = "home";
-
-/// The group whose store `own` is. `None` if any may use it.
-pub(crate) fn group_of_store(own: &OwnNames) -> Option<GroupId> {
-    if own.is_nested() {
-        return own.place.file_name()?.to_str()?.strip_prefix(NESTED)?.parse().ok();
-    }
-    let text = fs::read(own.marks().join(GROUP_MARK)).ok().filter(|_| !own.lies_in_own_home())?;
-    str::from_utf8(text.split(|byte| *byte == b' ').next()?).ok()?.parse().ok()
-}
-
-/// Gives a store that no group has yet to `group`. A full disk gets that later.
-pub(crate) fn give(own: &OwnNames, group: GroupId) {
-    if group_of_store(own).is_none() && !own.lies_in_own_home() && !own.is_anothers() {
-        let mark = own.marks().join(GROUP_MARK);
-        // A full disk or a kill may have left it empty.
-        let file = File::options().write(true).create(true).truncate(false).open(&mark);
-        let written = file.and_then(|mut it| write!(it, "{group} ").and_then(|()| it.sync_all()));
-        written.and_then(|()| durable::sync_path(&mark)).ok();
-    }
-}
-
-pub(crate) fn group_of_home(home: &Home) -> Option<GroupId> {
-    Some(home.roster().ok()??.group)
-}
 
 /// Has the home use its own group's store, which gets all that the last one has. It waits
 /// for the disk, and is safe to kill and to repeat.
@@ -123,40 +95,4 @@ pub(crate) fn unused_stores(home: &Home, share: &Name) -> Vec<OwnNames> {
 fn is_nested_name(name: &str) -> bool {
     let group = name.strip_prefix(NESTED).and_then(|it| it.split(' ').next());
     group.is_some_and(|it| it.parse::<GroupId>().is_ok())
-}
-
-/// What other groups have stored of `share` on this device, and no command of this group deletes. That
-/// includes a store from before a restore that this group has never used. It waits for the disk.
-pub fn other_groups_folders(home: &Home, share: &Name) -> Vec<PathBuf> {
-    let mut stores = unused_stores(home, share);
-    let in_use = Store(home).own_names(share);
-    if in_use.is_another_groups() || ShareRecords::new(home).is_left_over(share) {
-        stores.insert(0, in_use);
-    }
-    stores.iter().filter(|it| !it.is_another_devices()).flat_map(OwnNames::to_delete).collect()
-}
-
-/// An `unshare` is not done while there are any.
-pub(crate) fn require_no_other(home: &Home, share: &Name) -> Result<(), Refusal> {
-    let folders = other_groups_folders(home, share);
-    let folders = Vec::from_iter(folders.iter().map(|it| in_stores(home, it)));
-    if folders.is_empty() {
-        Ok(())
-    } else {
-        Err(Refusal::Unavailable(describe_other_groups(&folders)))
-    }
-}
-
-/// Says what to do about such `folders`, which are in a device's `HOME/mirrors`.
-pub fn describe_other_groups(folders: &[String]) -> String {
-    let folders = folders.iter().map(|it| format!("`mirrors/{}`", countdown_model::escape(it)));
-    format!(
-        "another group's copy stays in its home; if that group is gone for good, delete {}",
-        Vec::from_iter(folders).join(" and ")
-    )
-}
-
-/// How `folder` is named in `HOME/mirrors`.
-pub fn in_stores(home: &Home, folder: &Path) -> String {
-    folder.strip_prefix(Store(home).top()).unwrap_or(folder).to_string_lossy().into()
 }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::copying::{self, Wanted};
 use crate::own_names::OwnNames;
 use crate::store::Store;
-use crate::{local, old_tree, while_awaited};
+use crate::{local, while_awaited};
 
 /// A busy mirror skips versions, so the last take of a file that it has may be some way back.
 const VERSIONS_SEARCHED: usize = 16;
@@ -69,25 +69,6 @@ impl LocalShare {
 }
 
 impl Holding<'_> {
-    /// Brings into the inventory what only versions' own records know of: the store of an earlier
-    /// release, and the files that this device has shared. A full disk only puts the first off.
-    pub fn prepare(&self) -> Result<(), Refusal> {
-        self.migrate();
-        self.own.record_group();
-        Ok(self.mirrored.take_in_records()?)
-    }
-
-    /// Turns the versions' folders of release 0.5 into objects, and takes an old tree away. What it cannot
-    /// move is served in place.
-    pub fn migrate(&self) {
-        if let Err(why) = self.move_old_folders_in() {
-            tracing::warn!(share = %self.share.name, "cannot yet store its files by hash: {why}");
-        }
-        if let Err(why) = old_tree::retire(self) {
-            tracing::warn!(share = %self.share.name, "cannot yet remove its old tree: {why}");
-        }
-    }
-
     /// Serves a version, with whichever of its files this device has.
     pub fn record(&self, manifest: &Manifest) -> Result<(), Refusal> {
         self.claim(manifest.root())?;
@@ -215,7 +196,7 @@ impl Holding<'_> {
         fs::create_dir_all(place.with_file_name("")).map(|()| place)
     }
 
-    fn move_old_folders_in(&self) -> Result<(), Refusal> {
+    pub fn move_old_folders_in(&self) -> Result<(), Refusal> {
         let LocalShare { home, library, name, .. } = self.share;
         let folders = self.own.old_folders().map_err(local)?;
         if folders.is_empty() {

@@ -19,9 +19,8 @@ use futures::{StreamExt, stream};
 
 use crate::aside::name_objects;
 use crate::calls::serving;
-use crate::groups::{in_stores, other_groups_folders};
 use crate::holding::LocalShare;
-use crate::names::stored_versions;
+use crate::other_groups::{in_stores, other_groups_folders};
 use crate::records::UNLISTED;
 use crate::store::Store;
 use crate::{ShareRecords, blocking, local};
@@ -190,7 +189,7 @@ fn set_aside_unless(
     }
     if own.has_files().map_err(local)? && !are_safe(&unknown) {
         let aside = Store(home).link_aside(share, latest).map_err(local)?;
-        let mut versions = stored_versions(home, share)?;
+        let mut versions = records.versions_at_hand(share)?;
         versions.retain(|it| it.is_only_in_store || unknown.contains(&it.root));
         versions.sort_by_key(|it| unknown.iter().position(|root| *root == it.root));
         name_objects(&aside, &versions);

@@ -24,6 +24,7 @@ mod manifests;
 mod names;
 mod offers;
 mod old_tree;
+mod other_groups;
 mod own_names;
 mod permits;
 mod plan;
@@ -34,6 +35,7 @@ mod store;
 #[cfg(test)]
 mod stories;
 mod tended;
+mod tree_names;
 mod turns;
 mod twice;
 mod unasked;
@@ -50,13 +52,13 @@ use countdown_model::Refusal;
 pub use claims::check_former_copy;
 pub use export::{Export, Exported, Lost};
 pub use gc::{Freed, forget, hold_off_pruning, prune};
-pub use groups::{describe_other_groups, in_stores, other_groups_folders};
 pub use last_work::{LastPublished, ask_for_last_work};
 pub use later_work::{
     ask_one_for_later_work, ask_what_is_set_aside, find_later_work, find_other_groups,
     has_names_of_later_work,
 };
 pub use offers::{OtherOffers, offer};
+pub use other_groups::{describe_other_groups, in_stores, other_groups_folders};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::{fetched_folder, is_a_mirrors_own};

@@ -10,11 +10,8 @@ use countdown_content::{Catalog, Library, LibraryError, Manifest};
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::ShareRecords;
-use crate::holding::LocalShare;
 use crate::own_names::OwnNames;
 use crate::store::Store;
-use crate::withdrawn::Room;
 
 /// The folder of that library.
 const MANIFESTS: &str = "manifests";
@@ -22,6 +19,9 @@ const MANIFESTS: &str = "manifests";
 const NUMBER: &str = "number";
 /// A store has only one share.
 const ID: ShareId = 0;
+
+/// The home's library, and the share's name and number there.
+type Share<'a> = (&'a Library, &'a Name, ShareId);
 
 /// The manifests in a store. All methods wait for the disk.
 pub(crate) struct Names<'a>(pub &'a OwnNames);
@@ -55,14 +55,19 @@ impl Stored {
     }
 }
 
-/// The versions of `share` that this device has, the newest first. It asks no other device.
-pub(crate) fn stored_versions(home: &Home, share: &Name) -> Result<Vec<Stored>, Refusal> {
+/// The versions of `share` that this device has, the newest first. `lost` are those that it served
+/// before its group forgot the share.
+pub(crate) fn stored_versions(
+    home: &Home,
+    share: &Name,
+    lost: Vec<Hash>,
+) -> Result<Vec<Stored>, Refusal> {
     let (library, mut roots) = (Arc::new(Library::open(home.library_dir())?), Vec::new());
     for id in library.shares_bound_to(share)? {
         roots.extend(library.versions(id)?);
     }
     if roots.is_empty() {
-        roots = ShareRecords::new(home).lost_versions(share);
+        roots = lost;
     }
     let stored = |root| Stored {
         root,
@@ -91,28 +96,34 @@ pub(crate) fn stored_versions(home: &Home, share: &Name) -> Result<Vec<Stored>, 
 impl Names<'_> {
     /// Makes `root`, which the home's library has, the store's newest version. It costs what has changed.
     /// The mirror needs none of this to serve, so a full disk or a lack of `room` only puts it off.
-    pub fn add(&self, share: &LocalShare, root: Hash, room: &impl Room) {
+    pub fn add(
+        &self,
+        share: Share,
+        root: Hash,
+        room: &(impl FnOnce(u64) -> Result<(), Refusal> + Clone),
+    ) {
         if !self.0.marks().exists() || self.0.is_anothers() {
             return;
         }
         let copy = |reuses| self.copy(share, root, (reuses, room));
         if let Err(why) = copy(true).or_else(|_| copy(false)) {
-            tracing::warn!(share = %share.name, "cannot keep the manifest in its store: {why}");
+            tracing::warn!(share = %share.1, "cannot keep the manifest in its store: {why}");
         }
     }
 
     fn copy(
         &self,
-        share: &LocalShare,
+        share: Share,
         root: Hash,
-        (reuses, room): (bool, &impl Room),
+        (reuses, room): (bool, &(impl FnOnce(u64) -> Result<(), Refusal> + Clone)),
     ) -> Result<(), Refusal> {
+        let (library, name, id) = share;
         let (second, all) = (Library::open(self.folder())?, Scope::everything());
-        let mirrored = second.mirrored(&share.name, ID, Vec::new())?;
+        let mirrored = second.mirrored(name, ID, Vec::new())?;
         if second.catalog(ID, root).is_err() {
             let newest = second.newest(ID).ok().flatten().filter(|_| reuses);
             let since = newest.map(|it| (it.root, &[][..]));
-            let manifest = share.library.manifest_for(share.id, root, &all, since)?;
+            let manifest = library.manifest_for(id, root, &all, since)?;
             room.clone()(manifest.record_bytes())?;
             mirrored.record(&manifest)?;
         }

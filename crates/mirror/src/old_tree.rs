@@ -12,70 +12,49 @@
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::path::Path;
 
 use countdown_content::{Catalog, FileEntry, Kind, RECORD_FOLDER};
 use countdown_host::{deep, durable};
-use countdown_model::{Hash, SharePath};
+use countdown_model::{Hash, Refusal, SharePath};
 
+use crate::ShareRecords;
 use crate::copying::remove;
 use crate::holding::Holding;
 use crate::laying_out::is_link_to;
-use crate::names::{Names, stored_versions};
-use crate::own_names::{OwnNames, names_in};
+use crate::names::Names;
+use crate::own_names::OwnNames;
 use crate::store::Store;
-
-pub(crate) const TREE: &str = "newest";
-const TWINS: &str = "twins";
-/// The tree while it is taken apart.
-const GOING: &str = ".countdown-old-tree";
-/// How the names of the folders in a store begin that have what is left of a tree.
-pub(crate) const SET_ASIDE: &str = "newest set aside ";
-/// For whoever looks for the tree. Under the tree's own name, `cp -a` would take it and succeed.
-pub(crate) const NOTE: &str = "where-is-newest.txt";
-const NOTE_TEXT: &str = "A mirror keeps no `newest` folder.
-For a plain copy, run this on the mirror:  countdown mirror export SHARE DEST
-For a copy that stays up to date:          countdown get CAP DEST --delete --watch
-";
+use crate::tree_names::{GOING, TREE, is_of_tree, label, leave_note, set_aside};
 
 /// A tree has files of earlier versions only while some of the newest's are lost.
 const VERSIONS_SEARCHED: usize = 16;
 /// A catalog keeps all that it has loaded, so new ones are taken after this many entries.
 const ENTRIES_PER_CATALOG: usize = 16_384;
 
-/// Whether an entry of a store with this name belongs to such a tree.
-pub(crate) fn is_of_tree(name: &str) -> bool {
-    [TREE, TWINS, GOING].contains(&name) || label(name).is_some()
-}
+impl Holding<'_> {
+    /// Brings into the inventory what only versions' own records know of: the store of an earlier
+    /// release, and the files that this device has shared. A full disk only puts the first off.
+    pub fn prepare(&self) -> Result<(), Refusal> {
+        self.migrate();
+        self.own.record_group();
+        Ok(self.mirrored.take_in_records()?)
+    }
 
-/// The version that a label names, and whether the tree was whole.
-pub(crate) fn label(name: &str) -> Option<(Hash, bool)> {
-    let (state, root) = name.split_once('-').filter(|it| ["shows", "updating"].contains(&it.0))?;
-    Some((root.parse().ok()?, state == "shows"))
-}
-
-pub(crate) fn leave_note(store: &Path) {
-    if !store.join(NOTE).exists() {
-        fs::write(store.join(NOTE), NOTE_TEXT).ok();
+    /// Turns the versions' folders of release 0.5 into objects, and takes an old tree away. What it cannot
+    /// move is served in place.
+    pub fn migrate(&self) {
+        if let Err(why) = self.move_old_folders_in() {
+            tracing::warn!(share = %self.share.name, "cannot yet store its files by hash: {why}");
+        }
+        if let Err(why) = retire(self) {
+            tracing::warn!(share = %self.share.name, "cannot yet remove its old tree: {why}");
+        }
     }
 }
 
-/// Release 0.4 could prune a store down to its tree, which nothing then tells from a user's folder. So
-/// such a tree is renamed, as it would pass for the newest version.
-pub(crate) fn set_aside_if_alone(store: &Path, is_own: impl Fn(&str) -> bool) -> io::Result<()> {
-    let names = names_in(store)?;
-    let is_old =
-        |it: &String| [TREE, TWINS].contains(&&**it) || it.starts_with(SET_ASIDE) || is_own(it);
-    if store.join(TREE).exists() && names.iter().all(is_old) {
-        set_aside(store, TREE)
-    } else {
-        Ok(())
-    }
-}
-
-/// Does nothing to a store that has no tree, or is another's. [`Holding::migrate`] comes first.
-pub(crate) fn retire(holding: &Holding) -> io::Result<()> {
+/// Does nothing to a store that has no tree, or is another's.
+fn retire(holding: &Holding) -> io::Result<()> {
     let Holding { share, own: own @ OwnNames { store, .. }, mirrored, .. } = holding;
     let parts = || -> io::Result<Vec<String>> {
         let names = own.list()?.into_iter().filter_map(|it| Some(it.file_name()?.to_str()?.into()));
@@ -101,7 +80,7 @@ pub(crate) fn retire(holding: &Holding) -> io::Result<()> {
     own.write_marks().ok();
     let labels = Vec::from_iter(parts.iter().filter_map(|it| label(it)));
     if let Ok(Some(newest)) = share.library.newest(share.id) {
-        Names(own).add(share, newest.root, &|_| Ok(()));
+        Names(own).add((&share.library, &share.name, share.id), newest.root, &|_| Ok(()));
     }
     if let ([(root, true)], None) = (&labels[..], mirrored.completed()) {
         mirrored.set_completed_in_part(*root).ok();
@@ -122,8 +101,9 @@ pub(crate) fn retire(holding: &Holding) -> io::Result<()> {
 
 /// Deletes from the tree in `top` all that a version has, which is most likely one that it has `shown`.
 fn take_apart(holding: &Holding, top: &Path, shown: &[Hash]) -> io::Result<()> {
-    let mut versions =
-        stored_versions(&holding.share.home, &holding.share.name).map_err(io::Error::other)?;
+    let mut versions = ShareRecords::new(&holding.share.home)
+        .versions_at_hand(&holding.share.name)
+        .map_err(io::Error::other)?;
     versions.sort_by_key(|it| !shown.contains(&it.root));
     versions.truncate(VERSIONS_SEARCHED);
     // With a part of the files, it would say that the others were deleted.
@@ -183,12 +163,4 @@ fn is_or_becomes_an_object(
         durable::sync_path(&object)?;
     }
     Ok(true)
-}
-
-fn set_aside(store: &Path, name: &str) -> io::Result<()> {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-    let aside: PathBuf = store.join(format!("{SET_ASIDE}{now}"));
-    fs::rename(store.join(name), &aside)?;
-    tracing::warn!("files of its old tree that no version has are now in `{}`", aside.display());
-    durable::sync_path(&aside)
 }

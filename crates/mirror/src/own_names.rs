@@ -14,7 +14,7 @@
 use std::cell::OnceCell;
 use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -24,10 +24,8 @@ use countdown_model::{GroupId, Hash, Name};
 use countdown_wire::Home;
 
 use crate::copying::{DRAFT, link_all};
-use crate::disks::is_mount_point;
-use crate::groups::{self, group_of_home, group_of_store};
-use crate::old_tree::{self, NOTE, TREE, is_of_tree, label};
-use crate::store::Store;
+use crate::disks::{is_mount_point, names_in};
+use crate::tree_names::{self, NOTE, TREE, is_of_tree, label};
 
 /// A draft's name in releases before 0.5.
 const OLD_DRAFT: &str = "draft";
@@ -149,7 +147,7 @@ impl OwnNames {
 
     /// Whether it is a later group's store, inside the first one.
     pub fn is_nested(&self) -> bool {
-        self.place != Store(&self.home).place_of(&self.share)
+        self.place != self.top().join(self.share.as_str())
     }
 
     /// What its user would delete to free the store, as the home names it. Nothing if it has no files.
@@ -224,16 +222,16 @@ impl OwnNames {
             let has_tree =
                 self.store.join(TREE).exists() && (folder.is_dir() || self.has_own_tree()?);
             if !has_tree {
-                old_tree::set_aside_if_alone(&self.store, is_known_to)?;
+                tree_names::set_aside_if_alone(&self.store, is_known_to)?;
             }
             // A full disk gets the marks later.
             if self.write_marks().is_ok() && !has_tree {
                 self.mark_as_treeless();
             }
         }
-        old_tree::leave_note(&self.store);
+        tree_names::leave_note(&self.store);
         File::create_new(marks.join(root.to_string())).ok();
-        File::create_new(Store(&self.home).top().join(STORES_MARK)).ok();
+        File::create_new(self.top().join(STORES_MARK)).ok();
         if self.own_keeper().and_then(File::create).is_ok() {
             // Those would let their devices in again after the next mount.
             self.keepers()?.1.iter().for_each(|mark| drop(fs::remove_file(mark)));
@@ -246,7 +244,7 @@ impl OwnNames {
     /// Keeps copies of this home from changing the store once they are in another group.
     pub fn record_group(&self) {
         if let Some(group) = group_of_home(&self.home) {
-            groups::give(self, group);
+            give(self, group);
         }
     }
 
@@ -274,7 +272,7 @@ impl OwnNames {
             fs::remove_dir_all(marks).ok();
             // A link's target is its user's.
             fs::remove_dir(&self.place).ok();
-            fs::remove_dir(Store(&self.home).place_of(&self.share)).ok();
+            fs::remove_dir(self.top().join(self.share.as_str())).ok();
             return Ok(());
         }
         // There may be room by now.
@@ -313,6 +311,10 @@ impl OwnNames {
         Ok([MARKS, OBJECTS].iter().any(|it| self.store.join(it).exists())
             || !self.unmarked()?.is_empty()
             || self.lies_in_a_home())
+    }
+
+    fn top(&self) -> PathBuf {
+        self.home.path().join(STORES)
     }
 
     fn marked(&self) -> io::Result<HashSet<Hash>> {
@@ -413,14 +415,6 @@ impl OwnNames {
     }
 }
 
-/// The folder need not exist.
-pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
-    match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
-    }
-}
-
 fn without_inode(mark: &Path) -> Option<&str> {
     Some(mark.file_name()?.to_str()?.rsplit_once('-')?.0)
 }
@@ -436,4 +430,32 @@ fn is_known_to(name: &str) -> bool {
 fn is_draft(name: &str, stem: &str) -> bool {
     let number = name.strip_prefix(stem).and_then(|rest| rest.strip_prefix('-'));
     name == stem || number.is_some_and(|it| it.parse::<u8>().is_ok())
+}
+
+pub(crate) const NESTED: &str = "group-";
+/// Release 0.7 also wrote a home's inode and path there.
+pub(crate) const GROUP_MARK: &str = "home";
+
+/// The group whose store `own` is. `None` if any may use it.
+pub(crate) fn group_of_store(own: &OwnNames) -> Option<GroupId> {
+    if own.is_nested() {
+        return own.place.file_name()?.to_str()?.strip_prefix(NESTED)?.parse().ok();
+    }
+    let text = fs::read(own.marks().join(GROUP_MARK)).ok().filter(|_| !own.lies_in_own_home())?;
+    str::from_utf8(text.split(|byte| *byte == b' ').next()?).ok()?.parse().ok()
+}
+
+/// Gives a store that no group has yet to `group`. A full disk gets that later.
+pub(crate) fn give(own: &OwnNames, group: GroupId) {
+    if group_of_store(own).is_none() && !own.lies_in_own_home() && !own.is_anothers() {
+        let mark = own.marks().join(GROUP_MARK);
+        // A full disk or a kill may have left it empty.
+        let file = File::options().write(true).create(true).truncate(false).open(&mark);
+        let written = file.and_then(|mut it| write!(it, "{group} ").and_then(|()| it.sync_all()));
+        written.and_then(|()| durable::sync_path(&mark)).ok();
+    }
+}
+
+pub(crate) fn group_of_home(home: &Home) -> Option<GroupId> {
+    Some(home.roster().ok()??.group)
 }

@@ -18,10 +18,13 @@ use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
+use crate::aside::set_store_aside;
+use crate::disks::names_in;
 use crate::holding::LocalShare;
-use crate::old_tree::{self, TREE};
-use crate::own_names::{KNOWN_TO, names_in};
+use crate::names::{self, Stored};
+use crate::own_names::{self, KNOWN_TO};
 use crate::store::Store;
+use crate::tree_names::{self, TREE};
 use crate::twice::TITLES;
 use crate::{blocking, groups, local, twice};
 
@@ -122,7 +125,9 @@ impl<'a> ShareRecords<'a> {
             lost: None,
         };
         match &earlier {
-            Some(earlier) if earlier.owner != record.owner => Store(self.0).set_aside(name)?,
+            Some(earlier) if earlier.owner != record.owner => {
+                set_store_aside(self.0, name, &self.versions_at_hand(name)?)?
+            }
             Some(earlier) => {
                 // Release 0.4 listed only the newest of the versions that a restore had lost.
                 record.is_after_restore |= earlier.is_after_restore || !earlier.unknown.is_empty();
@@ -167,7 +172,7 @@ impl<'a> ShareRecords<'a> {
         let stores = names.filter(|it| it.starts_with(&prefix)).map(|it| store.with_file_name(it));
         let inside = names_in(&store).unwrap_or_default().into_iter();
         let trees =
-            inside.filter(|it| it.starts_with(old_tree::SET_ASIDE)).map(|it| store.join(it));
+            inside.filter(|it| it.starts_with(tree_names::SET_ASIDE)).map(|it| store.join(it));
         stores.chain(trees).collect()
     }
 
@@ -181,9 +186,10 @@ impl<'a> ShareRecords<'a> {
         all.filter(|it| Store(self.0).share(it).exists()).filter_map(numbered).collect()
     }
 
-    /// What was served of a share that the group does not know, the newest first.
-    pub(crate) fn lost_versions(&self, name: &Name) -> Vec<Hash> {
-        self.load(name).ok().flatten().and_then(|it| Some(it.lost?.versions)).unwrap_or_default()
+    /// The versions whose manifests this device has, the newest first. It asks no other device.
+    pub(crate) fn versions_at_hand(&self, name: &Name) -> Result<Vec<Stored>, Refusal> {
+        let lost = self.load(name).ok().flatten().and_then(|it| Some(it.lost?.versions));
+        names::stored_versions(self.0, name, lost.unwrap_or_default())
     }
 
     /// A group that knows the stored version `root`.
@@ -260,7 +266,7 @@ impl<'a> ShareRecords<'a> {
     ) -> Result<(), Refusal> {
         let (group, own) = (client.group().roster().group, Store(self.0).own_names(name));
         // It may be a copy of a home that is still in that group, with a store of release 0.6.
-        blocking(move || groups::give(&own, record.group)).await;
+        blocking(move || own_names::give(&own, record.group)).await;
         let Some(id) = record.id.or(record.lost.as_ref().map(|it| it.id)) else { return Ok(()) };
         let share = match client.share(name.clone()).await {
             Ok(it) if it.id == id && record.is_of(&it, client.origin(id).await?) => Some(it),
@@ -339,7 +345,7 @@ impl<'a> ShareRecords<'a> {
             }
         }
         bound.into_iter().try_for_each(|id| unbind(&library, id)).map_err(local)?;
-        Store(self.0).set_aside(name)?;
+        set_store_aside(self.0, name, &self.versions_at_hand(name)?)?;
         twice::remove(self.0, &file(name)).map_err(local)
     }
 
@@ -361,7 +367,7 @@ impl<'a> ShareRecords<'a> {
                 return Some(versions);
             }
             let share = LocalShare { home, library: library.into(), name, id };
-            share.open(&|_| ControlFlow::Continue(())).ok()?.migrate();
+            share.open(&|_| ControlFlow::Continue(())).ok()?.move_old_folders_in().ok();
             let listed = HashSet::from_iter(versions.iter().copied());
             let has_unlisted = versions.is_empty() || !own.versions().ok()?.is_subset(&listed);
             versions.extend(has_unlisted.then_some(UNLISTED));

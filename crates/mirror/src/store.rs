@@ -2,22 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 use std::{fs, io};
 
-use countdown_content::{Library, OBJECTS, STORES, has_stores};
-use countdown_host::durable;
+use countdown_content::{Library, STORES, has_stores};
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::aside::name_objects;
 use crate::copying::link_all;
-use crate::names::stored_versions;
-use crate::old_tree::TREE;
 use crate::own_names::OwnNames;
-use crate::{disks, groups, local, twice};
+use crate::{disks, local, twice};
 
 const COPIES: &str = "copies";
 /// Held while that file is changed, as each share has a task of its own.
@@ -60,13 +55,6 @@ impl Store<'_> {
     /// That folder, or the one that holds it. See [`crate::groups`].
     pub fn place_of(&self, share: &Name) -> PathBuf {
         self.top().join(share.as_str())
-    }
-
-    /// The folders that may have objects of the share.
-    pub fn all_objects(&self, share: &Name) -> Vec<PathBuf> {
-        let stores =
-            [self.own_names(share)].into_iter().chain(groups::unused_stores(self.0, share));
-        stores.map(|it| it.objects()).collect()
     }
 
     /// What this device has made in that folder.
@@ -133,32 +121,6 @@ impl Store<'_> {
         let _alone = EDITING.lock();
         let mut copies = self.copies()?;
         if edit(&mut copies) { twice::save(self.0, COPIES, &copies).map_err(local) } else { Ok(()) }
-    }
-
-    /// Durably puts what was kept for `share` out of reach of that name. Deletes nothing.
-    pub fn set_aside(&self, share: &Name) -> Result<(), Refusal> {
-        self.require_in_reach(share)?;
-        let (top, now) = (self.top(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let folder = self.share(share);
-        if self.own_names(share).is_another_groups() {
-            groups::begin_anew(self.0, share).map_err(local)?;
-        } else if folder.exists() {
-            // No share's name has a space.
-            let name = folder.file_name().unwrap_or_default().display();
-            let aside = folder.with_file_name(format!("{name} set aside {}", now.as_millis()));
-            tracing::warn!(%share, "has another owner now; its copy is in {}", aside.display());
-            let versions = stored_versions(self.0, share)?;
-            // First, as a kill in between would leave no names. An old tree has them already.
-            if !folder.join(TREE).exists() && folder.join(OBJECTS).exists() {
-                name_objects(&folder, &versions);
-            }
-            fs::rename(folder, aside).map_err(local)?;
-        }
-        if top.exists() {
-            durable::sync_path(&top).map_err(local)?;
-        }
-        Library::open(self.0.library_dir())?.clear_inventory(share)?;
-        self.set_adopted(share, None)
     }
 
     /// Durably gives all that was fetched of `share` second names, in a folder that nothing deletes

@@ -58,7 +58,7 @@ impl Attempt<'_> {
         let room = Allowance::new(&self.share.home, self.appointment).room();
         self.work(move |it| {
             let is_sound = it.take_as_newest(root, &scope)?;
-            Names(&it.own).add(it.share, root, &room);
+            Names(&it.own).add((&it.share.library, &it.share.name, it.share.id), root, &room);
             Names(&it.own).set_number(root, number);
             Ok(is_sound)
         })

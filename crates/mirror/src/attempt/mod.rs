@@ -21,7 +21,7 @@ use crate::gc::{self, Freed, Freeing};
 use crate::holding::{Holding, LocalShare};
 use crate::names::Names;
 use crate::tended::{Ended, Memory};
-use crate::{Replicator, ShareRecords, groups, later_work};
+use crate::{Replicator, ShareRecords, later_work, other_groups};
 
 pub(crate) struct Attempt<'a> {
     replicator: &'a Replicator,
@@ -130,7 +130,9 @@ impl<'a> Attempt<'a> {
             let client = &self.replicator.client;
             crate::later_work::require_unshared_since_restore(client, self.appointment).await?;
             gc::require_all_gone(self.appointment, self.prune().await?)?;
-            return self.work(|it| groups::require_no_other(&it.share.home, &it.share.name)).await;
+            return self
+                .work(|it| other_groups::require_no_other(&it.share.home, &it.share.name))
+                .await;
         }
         self.prepare().await?;
         if let Err(refusal) = self.require_not_ahead().await {

@@ -112,7 +112,7 @@ fn the_next_owner_of_a_name_is_served_nothing_of_the_last_ones() {
     let first = mirror.hear_of(&[("a", "adopted"), ("b", "fetched")]);
     mirror.fetch(&["fetched"]);
     assert!(mirror.is_whole(first));
-    store.set_aside(&mirror.share.name).unwrap();
+    crate::aside::set_store_aside(&mirror.share.home, &mirror.share.name, &[]).unwrap();
     let guessed = mirror.hear_of(&[("c", "adopted"), ("d", "fetched")]);
     assert_eq!([mirror.read(guessed, "c"), mirror.read(guessed, "d")], [None, None]);
 }
