@@ -18,6 +18,7 @@ use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::{Connection, Home};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -29,8 +30,12 @@ use crate::{Replicator, WithdrawnList};
 
 /// How many mirrors are offered a manifest at once. The rest have it from those.
 const OFFERED: usize = 16;
-/// Once one mirror has taken the offer, the others have this long.
+/// Once one mirror has taken the offer, the others have this long. One that may have the only copy of a
+/// file need only answer the dial in that time.
 const OTHERS_LIMIT: Duration = Duration::from_secs(1);
+
+/// The devices that have answered a dial.
+type Running = Arc<Mutex<BTreeSet<Name>>>;
 
 /// The offers that were still under way when the first was taken. They carry on beside the publication.
 #[derive(Default)]
@@ -67,8 +72,10 @@ pub async fn offer(
     let mut sources = sole_sources(&mirrors, share);
     sources.remove(&myself.name);
     let (client, list) = (client.clone(), WithdrawnList::of(home, &share.name, &share.creator));
+    let running = Running::default();
+    let (seen, to) = (running.clone(), (client, library, list));
     let mut offers = stream::iter(mirrors)
-        .map(move |mirror| offer_to(client.clone(), library.clone(), list.clone(), mirror, root))
+        .map(move |mirror| offer_to(to.clone(), seen.clone(), mirror, root))
         .buffer_unordered(OFFERED)
         .boxed();
     let mut failure = None;
@@ -82,6 +89,11 @@ pub async fn offer(
             let deadline = Instant::now() + OTHERS_LIMIT;
             while !sources.is_empty()
                 && let Ok(Some((mirror, _))) = timeout_at(deadline, offers.next()).await
+            {
+                sources.remove(&mirror.peer);
+            }
+            while !sources.is_disjoint(&running.lock())
+                && let Some((mirror, _)) = offers.next().await
             {
                 sources.remove(&mirror.peer);
             }
@@ -128,14 +140,14 @@ fn sole_sources(all: &[Appointment], share: &ShareView) -> BTreeSet<Name> {
 }
 
 async fn offer_to(
-    client: Client,
-    library: Arc<Library>,
-    withdrawn: WithdrawnList,
+    (client, library, withdrawn): (Client, Arc<Library>, WithdrawnList),
+    running: Running,
     mirror: Appointment,
     root: Hash,
 ) -> (Appointment, Result<(), Refusal>) {
     let offer = || async {
         let mut connection = dial(&client, mirror.endpoint.as_ref()).await?;
+        running.lock().insert(mirror.peer.clone());
         let said = call(&mut connection, &mirror.share, Upkeep::Offer(root)).await?;
         let said = withdrawn.give(&mut connection, said).await?;
         hand_over(&mut connection, library.clone(), (mirror.share_id, root), said).await.map(drop)

@@ -15,6 +15,7 @@ use countdown_model::{Refusal, SharePath};
 use countdown_peer::Permit;
 use rustix::fs::{CWD, OFlags};
 
+use crate::fitness::takes_name;
 use crate::hidden::{Hidden, staged_name};
 use crate::notes::{Entry, Written};
 use crate::owner::require_disks;
@@ -171,7 +172,13 @@ impl Change {
         };
         store.layout.require_fit(&judged.spot.folder)?;
         let folder = place.folder.clone();
-        let staged = Staged::open(store, (place, lock), content, OFlags::CREATE | OFlags::EXCL)?;
+        let staged =
+            match Staged::open(store, (place, lock), content, OFlags::CREATE | OFlags::EXCL) {
+                Err(_) if !takes_name(&judged.spot.folder, path.name())? => {
+                    return Ok(Err(forbidden(&self.path).into()));
+                }
+                staged => staged?,
+            };
         sender.spend(permit);
         self.note_staging(folder)?;
         Ok(Ok(Begun::Staged(staged.into())))
@@ -274,6 +281,12 @@ impl Change {
         *self = this;
         result
     }
+}
+
+pub fn forbidden(path: &Spelled) -> Refusal {
+    Refusal::BadInput(format!(
+        "the receiver's disk forbids a sign in `{path}`; give it another name"
+    ))
 }
 
 /// Whether `path` begins with all names of `top`. One name, as in `/media/media`, is too likely to be meant.

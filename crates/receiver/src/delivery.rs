@@ -8,8 +8,9 @@ use countdown_model::delivery::{Action, Replace};
 use countdown_model::{Refusal, SharePath};
 use tokio::sync::oneshot;
 
-use crate::change::{Change, Judged};
+use crate::change::{Change, Judged, forbidden};
 use crate::disk;
+use crate::fitness::takes_name;
 use crate::rules::Verdict;
 use crate::sender::{Sender, Stop};
 use crate::spot::{Spot, names_in};
@@ -65,18 +66,27 @@ impl Delivery {
     }
 
     /// Does all that may take long before the turn: it hashes what is in the way, asks who wrote that, and
-    /// pays for the new folders.
+    /// tries and pays for the new folders.
     pub async fn prepare(mut self) -> Result<Self, Refusal> {
         let (mut this, in_doubt, folders) = disk::wait_for(move || {
             let (mut in_doubt, mut folders) = (Vec::new(), BTreeSet::new());
             for (at, change) in self.changes.iter_mut().enumerate() {
                 let judged = change.judge()?;
                 in_doubt.extend(change.is_in_doubt(&judged).then_some(at));
-                folders.extend(new_folders(change, &judged).map(String::from));
+                for folder in
+                    new_folders(change, &judged).filter(|it| folders.insert(String::from(*it)))
+                {
+                    if !takes_name(
+                        &judged.spot.folder,
+                        folder.rsplit('/').next().unwrap_or(folder),
+                    )? {
+                        return Ok(Err(forbidden(&change.path)));
+                    }
+                }
             }
-            Ok((self, in_doubt, folders))
+            Ok(Ok((self, in_doubt, folders)))
         })
-        .await?;
+        .await??;
         for at in in_doubt {
             this.changes[at].ask_other_receivers().await;
         }

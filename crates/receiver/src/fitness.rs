@@ -1,5 +1,6 @@
 //! Tries on a disk what a delivery will ask of it. The renames come after the commit, which is too late to refuse.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
@@ -9,11 +10,15 @@ use std::path::Path;
 use countdown_host::durable;
 use countdown_model::delivery::STAGED_PREFIX;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
+use rustix::io::Errno;
 
 use crate::renames::{rename_if_free, replace};
 
 /// The kind of error that stands for a disk which cannot take deliveries.
 pub const UNFIT_DISK: io::ErrorKind = io::ErrorKind::Unsupported;
+
+/// So many fit a name, however many bytes each has. Those of ASCII come first.
+const SIGNS: usize = 48;
 
 /// Fails with what the disk of `folder` cannot do. A full disk, or a closed folder, fails with its own error.
 pub fn require_fit(folder: &File) -> io::Result<()> {
@@ -24,6 +29,23 @@ pub fn require_fit(folder: &File) -> io::Result<()> {
         unlinkat(folder, name, AtFlags::empty()).ok();
     }
     tried
+}
+
+/// Whether the disk of `folder` can have this name. exFAT and SMB forbid some signs.
+pub fn takes_name(folder: &File, name: &str) -> io::Result<bool> {
+    let is_portable = |sign: char| sign.is_ascii_alphanumeric() || "._-".contains(sign);
+    let signs = BTreeSet::from_iter(name.chars().filter(|it| !is_portable(*it)));
+    if signs.is_empty() {
+        return Ok(true);
+    }
+    let signs = String::from_iter(signs.into_iter().take(SIGNS));
+    let trial = format!("{STAGED_PREFIX}trial-{signs}-{:016x}", rand::random::<u64>());
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    match openat(folder, &trial, flags, Mode::from_raw_mode(0o600)).map(drop) {
+        Ok(()) => Ok(unlinkat(folder, &trial, AtFlags::empty()).map(|()| true)?),
+        Err(Errno::INVAL | Errno::NOENT | Errno::ILSEQ) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn try_all(folder: &File, names: &[String; 4]) -> io::Result<()> {
@@ -42,7 +64,9 @@ fn try_all(folder: &File, names: &[String; 4]) -> io::Result<()> {
     resumed.map_err(cannot("go on with a file that was closed"))?;
     let [first, second, named, kept] = names.each_ref().map(|it| (folder.as_fd(), Path::new(it)));
     let renamed = rename_if_free(first, named).and_then(|()| replace(second, named, kept));
-    renamed.and_then(|()| durable::sync_folder(folder)).map_err(cannot("rename a file"))?;
+    renamed
+        .and_then(|()| durable::sync_folder(folder))
+        .map_err(cannot("rename a file without replacing another"))?;
     let mut text = String::new();
     let read = open(&names[2], OFlags::RDONLY).and_then(|mut it| it.read_to_string(&mut text));
     let read = read.and_then(|_| match &*text {

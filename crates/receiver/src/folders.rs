@@ -71,8 +71,7 @@ pub async fn receive(
 
 fn unfit(folder: &Path, why: &io::Error) -> Refusal {
     Refusal::BadInput(format!(
-        "`{}` cannot take deliveries, as {why}; receive into a folder on another disk, or mount this one \
-         with a write cache",
+        "`{}` cannot take deliveries, as {why}; receive into a folder on another disk",
         countdown_model::escape(&folder.to_string_lossy())
     ))
 }

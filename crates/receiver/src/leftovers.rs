@@ -46,10 +46,11 @@ impl Leftovers {
         let taken_back = old_notes::settle(store, shared)?;
         let intents = Vec::from_iter(store.log.notes().intents().cloned());
         for intent in intents {
-            let Settled { placed, blocked } = settle(store, &intent, shared)?;
+            let Settled { placed, remaining, fault } = settle(store, &intent, shared)?;
             if is_lost {
-                placing::conclude(store, &intent, &placed, blocked)?;
+                placing::conclude(store, &intent, &placed, remaining)?;
             }
+            fault.map_or(Ok(()), Err)?;
         }
         Ok(taken_back)
     }

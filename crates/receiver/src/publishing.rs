@@ -3,7 +3,7 @@
 //! If the share refuses a version, the deliveries that it blames are refused. If it blames none, the version is
 //! split in halves, down to the single delivery that is refused. So no writer can stop another.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -153,15 +153,25 @@ impl Publishing {
                 self.settle(publisher, intent).await;
             }
         }
+        let in_doubt = Claims::of(self.paths_in_doubt());
+        let mut unsettled = Vec::from_iter(
+            group.extract_if(.., |it| it.ready.delivery.paths().any(|it| in_doubt.meet(it))),
+        );
         if let Some(locks) = self.in_doubt.get_mut(&batch.id) {
-            locks.extend(group.iter_mut().flat_map(|it| it.plan.locks.drain(..)));
-            let refusal = published.map_or_else(|it| self.for_writers(it.refusal), |()| unnamed());
-            answer(group, Err(refusal));
-            return Vec::new();
+            locks.extend(unsettled.iter_mut().flat_map(|it| it.plan.locks.drain(..)));
         }
         match published {
-            Ok(()) => answer(group, Ok(())),
-            Err(unpublished) => return self.split(group, unpublished).await,
+            Ok(()) => {
+                answer(group, Ok(()));
+                answer(unsettled, Err(unnamed()));
+            }
+            Err(unpublished) if unsettled.is_empty() => {
+                return self.split(group, unpublished).await;
+            }
+            Err(unpublished) => {
+                group.extend(unsettled);
+                answer(group, Err(self.for_writers(unpublished.refusal)));
+            }
         }
         Vec::new()
     }
@@ -219,6 +229,13 @@ impl Publishing {
         match self.try_to_settle(publisher, intent).await {
             Ok(()) => _ = self.in_doubt.remove(&id),
             Err(why) => {
+                let notes = self.store.log.notes();
+                let awaited = HashSet::<_>::from_iter(
+                    notes.steps().filter_map(|it| Some(&it.staged.as_ref()?.name)),
+                );
+                self.in_doubt
+                    .entry(id)
+                    .and_modify(|locks| locks.retain(|it| awaited.contains(&it.key)));
                 tracing::warn!("cannot settle the deliveries to `{}`: {why}", self.store.area.share)
             }
         }
@@ -238,13 +255,14 @@ impl Publishing {
             Vec::from_iter(intent.steps.iter().map(|it| (it.path.path().clone(), it.action)));
         let shared = Arc::new(self.hashes(paths.iter().map(|it| it.0.clone()).collect()).await?);
         let newest = shared.clone();
-        let Settled { placed, blocked } = disk::wait_for(move || {
+        let Settled { placed, remaining, fault } = disk::wait_for(move || {
             require_disks(&*owner, &store, paths)?;
             settling::settle(&store, &own, Some(&newest))
         })
         .await?;
-        if blocked == intent.steps {
-            return Ok(());
+        let outcome = fault.map_or(Ok(()), |it| Err(disk::refusal(it)));
+        if remaining == intent.steps {
+            return outcome;
         }
         let in_step = placed.iter().filter(|it| settling::is_in(&shared, &self.store, &intent, it));
         let in_step = Vec::from_iter(in_step.map(|it| (it.path.path().clone(), it.action)));
@@ -252,7 +270,9 @@ impl Publishing {
             publisher.record(in_step).await?;
         }
         let store = self.store.clone();
-        disk::wait_for(move || placing::conclude(&store, &intent, &placed, blocked)).await
+        disk::wait_for(move || placing::conclude(&store, &intent, &placed, remaining))
+            .await
+            .and(outcome)
     }
 
     async fn settle_old_notes(&self) -> Result<(), Refusal> {

@@ -17,12 +17,13 @@ use crate::store::Store;
 #[derive(Default)]
 pub struct Settled {
     pub placed: Vec<Step>,
-    /// The files that the share has, and whose names the owner has taken.
-    pub blocked: Vec<Step>,
+    /// The files that the share has and whose names the owner has taken, and the steps that have failed.
+    pub remaining: Vec<Step>,
+    /// The last such failure. It stops no other step, as that may be another writer's.
+    pub fault: Option<io::Error>,
 }
 
 /// Where a step's file is.
-#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Waiting,
     Placed,
@@ -35,18 +36,31 @@ enum Stage {
 /// A file that has its name proves the commit, and the others then follow, whatever has become of the share.
 pub fn settle(store: &Store, intent: &Intent, shared: Option<&Hashes>) -> io::Result<Settled> {
     let mut steps = intent.steps.clone();
-    let stages = find_files(store, &mut steps)?;
-    let has_begun = stages.contains(&Stage::Placed);
+    let stages = find_files(store, &mut steps);
+    let has_begun = stages.iter().any(|it| matches!(it, Ok(Stage::Placed)));
     let is_shared = |step: &Step| shared.is_some_and(|it| is_in(it, store, intent, step));
     let is_committed = steps.iter().any(|it| it.is_news && is_shared(it));
     let mut settled = Settled::default();
-    for (step, stage) in steps.into_iter().zip(stages) {
-        let is_due = has_begun || (is_committed && is_shared(&step));
-        if stage == Stage::Placed || (stage == Stage::Waiting && is_due && place(store, &step)?) {
-            settled.placed.push(step);
-        } else if stage == Stage::Waiting && is_due && step.staged.is_some() && is_shared(&step) {
-            // It was committed, even if this is the only step that is left.
-            settled.blocked.push(Step { is_news: true, ..step });
+    for (mut step, stage) in steps.into_iter().zip(stages) {
+        if !(has_begun || (is_committed && is_shared(&step))) {
+            continue;
+        }
+        // It was committed, even if this is the only step that remains.
+        step.is_news = true;
+        let stage = stage.and_then(|stage| match stage {
+            Stage::Waiting if place(store, &step)? => Ok(Stage::Placed),
+            stage => Ok(stage),
+        });
+        match stage {
+            Ok(Stage::Placed) => settled.placed.push(step),
+            Ok(Stage::Waiting) if step.staged.is_some() && is_shared(&step) => {
+                settled.remaining.push(step)
+            }
+            Ok(Stage::Waiting | Stage::Gone) => {}
+            Err(error) => {
+                settled.remaining.push(step);
+                settled.fault = Some(error);
+            }
         }
     }
     sync(store, &settled.placed).map(|()| settled)
@@ -65,12 +79,12 @@ pub fn is_in(shared: &Hashes, store: &Store, intent: &Intent, step: &Step) -> bo
 }
 
 /// It searches the whole folder, once, only if some file is under neither of its names.
-fn find_files(store: &Store, steps: &mut [Step]) -> io::Result<Vec<Stage>> {
-    let mut stages = steps.iter().map(|it| stage_of(store, it)).collect::<io::Result<Vec<_>>>()?;
-    let gone = steps.iter().zip(&stages).filter(|it| *it.1 == Stage::Gone);
+fn find_files(store: &Store, steps: &mut [Step]) -> Vec<io::Result<Stage>> {
+    let mut stages = Vec::from_iter(steps.iter().map(|it| stage_of(store, it)));
+    let gone = steps.iter().zip(&stages).filter(|it| matches!(it.1, Ok(Stage::Gone)));
     let sought = HashSet::<_>::from_iter(gone.filter_map(|it| Some(it.0.staged.clone()?.name)));
     if sought.is_empty() {
-        return Ok(stages);
+        return stages;
     }
     let mut moved = HashMap::new();
     for place in hidden::search(&store.area.top, |name| sought.contains(name)) {
@@ -81,10 +95,10 @@ fn find_files(store: &Store, steps: &mut [Step]) -> io::Result<Vec<Stage>> {
     for (step, stage) in steps.iter_mut().zip(&mut stages) {
         if let Some(hidden) = step.staged.as_ref().and_then(|it| moved.remove(&it.name)) {
             step.staged = Some(hidden);
-            *stage = stage_of(store, step)?;
+            *stage = stage_of(store, step);
         }
     }
-    Ok(stages)
+    stages
 }
 
 fn stage_of(store: &Store, step: &Step) -> io::Result<Stage> {

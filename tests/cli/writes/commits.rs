@@ -7,7 +7,7 @@ use countdown_model::delivery::Replace;
 use countdown_model::{Hash, Outcome, Refusal, SharePath};
 
 use super::faults::inject;
-use super::{grant, kept, names, newest, published, put, receiving, served};
+use super::{grant, kept, names, newest, published, put, receiving, served, staged_bytes};
 use crate::common::{Cluster, MIB, Process, assert_same_folders, eventually, noise, skip, write};
 
 const SHARE: &str = "share reel --name reel";
@@ -257,4 +257,30 @@ fn a_disk_that_cannot_rename_is_refused_before_anything_is_published() {
     assert!(ran.code == 6 && ran.stderr.contains("cannot take deliveries"), "{ran:?}");
     assert_eq!((newest(&cluster), served(&cluster, &cap)), (before, 0));
     assert_eq!(fs::read_dir(cluster.path("reel")).unwrap().count(), ["plate", ".countdown"].len());
+}
+
+#[test]
+fn a_folder_that_takes_no_name_holds_up_no_other_delivery_of_its_version() {
+    let cluster = receiving(0);
+    cluster.share(&[("a/old", 1), ("z/old", 1)]);
+    let cap = grant(&cluster, "99");
+    assert_eq!(put(&cluster, &cap, "frame", "first").code, 0);
+    let Some(closed) = inject(&cluster, "renameat2:error=EIO", Some("reel/a")) else {
+        return skip("strace, and leave to attach it");
+    };
+    let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
+    let turn = countdown_host::Turn::take(turn).unwrap();
+    let jobs = [(1, "a/f"), (2, "z/f")].map(|(count, path)| {
+        let job = Process::spawn(
+            &mut cluster.agent(1).command(&format!("put {cap} local --path {path}")),
+        );
+        eventually("it is staged", || (staged_bytes(&cluster) == 5 * count).then_some(()));
+        job
+    });
+    drop(turn);
+    assert_eq!(jobs.map(|mut job| eventually("the put ends", || job.exit_code())), [6, 0]);
+    assert_eq!(put(&cluster, &cap, "retake", "z/f").code, 0);
+    assert_eq!(published(&cluster, "a/f").unwrap(), b"frame");
+    drop(closed);
+    eventually("it gets its name", || fs::read(cluster.path("reel/a/f")).ok());
 }

@@ -9,7 +9,7 @@ use countdown_model::command::{Command, Done};
 use rustix::process::{Signal, kill_process};
 
 use super::faults::{inject, put_until_killed};
-use super::{grant, log_of, published, put, receiving, served, staged_bytes};
+use super::{grant, log_of, newest, published, put, receiving, served, staged_bytes};
 use crate::common::{Cluster, MIB, Process, copy_folder, eventually, noise, pause, skip, write};
 
 const FOLDERS_TURN: &str = "reel/.countdown/reel/turn";
@@ -347,4 +347,63 @@ fn two_receivers_that_overtake_each_other_confirm_every_delivery() {
         }
     }
     assert_eq!(["a/f", "b/f"].map(|it| published(&cluster, it).unwrap()), [b"take 19"; 2]);
+}
+
+#[test]
+fn a_slow_receiver_serves_its_confirmed_file_in_the_version_that_another_has_just_published() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("b/plate", 10)]);
+    let admin = cluster.admin();
+    admin.ok("owners reel --add peer-1");
+    admin.ok("mirror add reel --to peer-2 --path b");
+    admin.ok("receive reel");
+    cluster.stop("peer-1");
+    let reads = admin.ok("grant reel --to agent-1 --reads 99 --follow");
+    // No other device ever has this one.
+    assert_eq!(put(&cluster, &grant(&cluster, "9"), "frame", "a/f").code, 0);
+    let Some(_slow) = inject(&cluster, "fsync:delay_enter=3s", Some("homes/admin/library")) else {
+        return skip(STRACE);
+    };
+    write(cluster.path("theirs/b/f"), "theirs");
+    let mut other = Process::spawn(
+        &mut cluster.device("peer-1").command("share theirs --name reel --path b/f"),
+    );
+    let before = newest(&cluster);
+    eventually("it is published", || {
+        (newest(&cluster) > before || !other.is_running()).then_some(())
+    });
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {reads} a/f")), b"frame");
+    assert_eq!(eventually("the share ends", || other.exit_code()), 0);
+}
+
+#[test]
+fn a_version_that_comes_between_a_commit_and_its_names_keeps_those_files_served() {
+    for call in ["renameat2", "fsync"] {
+        let cluster = receiving(1);
+        let admin = cluster.admin();
+        admin.ok("owners reel --add peer-1");
+        cluster.stop("peer-1");
+        let (cap, before) = (grant(&cluster, "9"), newest(&cluster));
+        let reads = admin.ok("grant reel --to agent-1 --reads 99 --follow");
+        write(cluster.path("f"), "frame");
+        // Nothing touches this folder before the commit.
+        let Some(stall) = inject(&cluster, &format!("{call}:delay_enter=600s"), Some("reel/a"))
+        else {
+            return skip(STRACE);
+        };
+        let mut writer =
+            Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f --path a/f")));
+        let is_due =
+            || newest(&cluster) > before && cluster.path("reel/a/f").exists() == (call == "fsync");
+        eventually("it is committed", || is_due().then_some(()));
+        // It has a new row in the same folder, so the receiver cannot reuse its own record of that.
+        write(cluster.path("theirs/a/g"), "theirs");
+        cluster.device("peer-1").ok("share theirs --name reel --path a/g");
+        let read = || cluster.agent(1).bytes(&format!("cat {reads} a/f"));
+        assert!(read() == b"frame" && writer.is_running(), "{call}");
+        drop(stall);
+        assert_eq!(eventually("the put ends", || writer.exit_code()), 0);
+        admin.ok("share reel --name reel");
+        assert_eq!(read(), b"frame", "{call}");
+    }
 }

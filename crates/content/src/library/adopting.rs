@@ -125,7 +125,9 @@ impl Mirrored<'_> {
                 // An adopted folder's disk may come back.
                 let is_first = own > 0 || !copy.is_within(&self.store, &[]);
                 if known.map_or(is_first, |known| own > 0 && own > rank(&known)) {
-                    copy.spot.stamp = if own == 2 { copy.spot.stamp } else { DISTRUSTED };
+                    if own < 2 && !copy.is_staged() {
+                        copy.spot.stamp = DISTRUSTED;
+                    }
                     better.insert(copy.entry.hash, copy);
                 }
             }

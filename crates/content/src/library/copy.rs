@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_model::SharePath;
+use countdown_model::delivery::is_a_hidden_name;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
@@ -71,7 +72,23 @@ impl FileCopy {
     }
 
     pub fn open(&self, path: &SharePath) -> io::Result<File> {
-        Tree::open(&self.spot.site.folder)?.entry(self.on_disk(path))
+        let tree = Tree::open(&self.spot.site.folder)?;
+        match tree.entry(self.on_disk(path)) {
+            Err(error) if is_gone(&error) && self.is_staged() && !path.is_root() => {
+                tree.entry(path.as_str())
+            }
+            opened => opened,
+        }
+    }
+
+    /// Whether it was recorded under a delivery's hidden name. It may have got its own since.
+    pub fn is_staged(&self) -> bool {
+        self.spot
+            .site
+            .spelling
+            .as_deref()
+            .and_then(|it| it.rsplit('/').next())
+            .is_some_and(is_a_hidden_name)
     }
 
     pub fn status(&self, path: &SharePath) -> io::Result<Status> {

@@ -79,13 +79,24 @@ pub(super) struct Handle<'a> {
 impl StoredVersion {
     /// Records the version whose top folder is stored at `top`, as the latest.
     pub fn write(share_dir: &ShareDir, root: Hash, top: Address) -> Result<(), LibraryError> {
+        Self::write_record(share_dir, root, top)?;
+        share_dir.set_latest(root)?;
+        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))
+    }
+
+    /// For a stored version whose present record would do too, so that a power cut may bring that back.
+    pub fn rewrite(share_dir: &ShareDir, root: Hash, top: Address) -> Result<(), LibraryError> {
+        let synced = File::open(&share_dir.dir).and_then(|it| durable::sync_folder(&it));
+        synced.map_err(LibraryError::store(&share_dir.dir))?;
+        Self::write_record(share_dir, root, top)
+    }
+
+    fn write_record(share_dir: &ShareDir, root: Hash, top: Address) -> Result<(), LibraryError> {
         let ((place, totals), mut body) = (top.stored(), Vec::new());
         place.write(&mut body);
         totals.write(&mut body);
         body.extend(blake3::keyed_hash(&root.0, &body).as_bytes());
-        small_files::write(&share_dir.version(root), &FORMAT, &body)?;
-        share_dir.set_latest(root)?;
-        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))
+        small_files::write(&share_dir.version(root), &FORMAT, &body)
     }
 
     pub fn open(share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {

@@ -1,6 +1,6 @@
 //! Makes a version of writers' files before they have their names, and brings the library up to date afterwards.
 
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
@@ -8,14 +8,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use countdown_model::delivery::{Action, Spelled, is_a_hidden_name};
+use countdown_model::delivery::{Action, Spelled};
 use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use rustix::fs::{Dir, FileType};
 
 use super::Proposal;
 use crate::base::{Edits, Others, Recorded, State};
 use crate::fault::Fault;
-use crate::library::copy::{Spot, is_gone};
+use crate::library::copy::{FileCopy, Spot, is_gone};
 use crate::library::disk::Status;
 use crate::library::excludes::Choice;
 use crate::library::run::Run;
@@ -228,8 +228,8 @@ impl Scanner<'_> {
             return Ok(true);
         }
         let names = match self.listed.entry(path.parent().unwrap_or_default()) {
-            std::collections::hash_map::Entry::Occupied(names) => names.into_mut(),
-            std::collections::hash_map::Entry::Vacant(slot) => slot.insert(names_in(&dir)?),
+            Entry::Occupied(names) => names.into_mut(),
+            Entry::Vacant(slot) => slot.insert(names_in(&dir)?),
         };
         Ok(names.contains(name.as_bytes()))
     }
@@ -240,10 +240,9 @@ impl Scanner<'_> {
     }
 
     fn above(&mut self, path: &SharePath) -> &mut FolderToBe {
-        match self.folders.entry(path.parent().unwrap_or_default()) {
-            Entry::Occupied(folder) => folder.into_mut(),
-            Entry::Vacant(_) => unreachable!("folders are added from the top down"),
-        }
+        self.folders
+            .get_mut(&path.parent().unwrap_or_default())
+            .expect("folders are added from the top")
     }
 }
 
@@ -358,7 +357,7 @@ fn serve_from_names(
             changed.entry(folder.path.parent().unwrap_or_default()).or_default().push(below);
         }
         writer.commit()?;
-        StoredVersion::write(&run.share_dir, root, top)?;
+        StoredVersion::rewrite(&run.share_dir, root, top)?;
     }
     Ok(Some((version, folders)))
 }
@@ -370,8 +369,7 @@ fn under_its_name(
     folder: &StoredFolder,
     path: &SharePath,
 ) -> Option<Held> {
-    let copy = folder.copy(folder.folder.position(path.name())?)?;
-    Path::new(copy.on_disk(path)).file_name().filter(|it| is_a_hidden_name(it))?;
+    let copy = folder.copy(folder.folder.position(path.name())?).filter(FileCopy::is_staged)?;
     let spelled = version.spelled(path).ok()??;
     let status = Status::of(&run.tree.entry(&spelled).ok()?).ok()?;
     // Otherwise the next run hashes it.
