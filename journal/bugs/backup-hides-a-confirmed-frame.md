@@ -20,4 +20,4 @@ A `share` that replaces all of such a version settles the deliveries itself. A n
 
 ## Test
 
-`tests/cli/writes/leftovers.rs`, `a_backup_that_replaces_a_lost_version_keeps_a_new_file_and_the_take_that_is_certain`.
+`tests/cli/writes/leftovers.rs`, `a_backup_that_replaces_a_lost_version_has_all_of_a_delivery_or_none`.

@@ -20,4 +20,4 @@ Each new folder is made from the descriptor of the last. Only the file's own nam
 
 ## Test
 
-`tests/cli/writes/load.rs`, `a_deep_path_is_not_walked_from_the_top_for_each_folder_that_is_made_or_taken_back`.
+`tests/cli/writes/load.rs`, `a_deep_path_is_not_walked_from_the_top_for_each_folder_that_is_made`.

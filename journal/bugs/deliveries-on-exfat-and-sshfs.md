@@ -20,4 +20,4 @@ Without links it renames plainly, and first copies a file that it replaces. A sa
 
 ## Test
 
-`writes::faults::a_disk_with_only_plain_renames_takes_a_take_and_its_retake` in `tests/cli`. No test mounts sshfs. `writes::turns::neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_renamed` has a file with a new inode.
+`writes::faults::a_disk_with_only_plain_renames_takes_a_take_and_its_retake` in `tests/cli`. No test mounts sshfs. `writes::turns::neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_not_committed` has a file with a new inode.

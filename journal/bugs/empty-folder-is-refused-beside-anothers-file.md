@@ -20,4 +20,4 @@ The share is asked only after the batch is published. If it still lacks the fold
 
 ## Test
 
-`tests/cli/writes/hostile.rs`, `an_empty_folder_is_confirmed_beside_a_file_that_the_same_batch_puts_in_it`.
+`tests/cli/writes/hostile.rs`, `an_empty_folder_is_confirmed_beside_a_file_that_is_put_in_it_at_the_same_time`.

@@ -20,4 +20,4 @@ A receiver's machine was lost during a retake, and a new device shared its disk.
 
 ## Test
 
-`tests/cli/writes/leftovers.rs`, `an_heir_settles_the_deliveries_of_a_receiver_only_once_that_is_no_owner`.
+`tests/cli/writes/leftovers.rs`, `an_heir_finds_all_of_a_lost_receivers_last_delivery_or_none`.

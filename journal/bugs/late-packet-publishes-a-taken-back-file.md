@@ -22,4 +22,4 @@ A restart freed the dead run's units before it revoked the name. That was [mende
 
 ## Test
 
-`tests/cli/writes/turns.rs`, `a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back`.
+`tests/cli/writes/turns.rs`, `a_late_copy_of_a_commit_is_refused_once_the_receiver_has_given_it_up`.

@@ -1,6 +1,6 @@
 # An owner that cannot write its top folder cannot receive
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ The receiver's log lies in the top folder's `.countdown`.
 
 ## Fix
 
-The error now names the cause, if `--folder` is given. A log in the home, where `share` puts its record, was weighed and not built. Other users' `share` must read that log to leave out unconfirmed files, so they could then publish a revoked writer's work. Let the owner write `.countdown` there.
+Files are staged beside their names, and the log goes to the home if the top folder is closed. That was unsafe while other users' `share` had to read the log to leave out unconfirmed files. Since [the commit](../whole-deliveries.md), none has a real name.
+
+With the log in the home, only that device finishes the renames after a kill.
 
 ## Test
 
-`scripts/known-bugs/writes/locked-top-folder-cannot-receive.py` is expected to fail.
+`a_server_that_cannot_write_in_the_top_folder_takes_deliveries_below_it` in `tests/cli/writes/users.rs`.

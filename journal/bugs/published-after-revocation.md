@@ -20,4 +20,4 @@ One unit stays in the window until the batch is published or given up. What cann
 
 ## Test
 
-`writes::turns::a_delivery_that_cannot_be_published_is_taken_back_and_its_repeat_pays_for_no_piece` and `writes::turns::revoke_wait_does_not_succeed_while_a_file_may_yet_be_published` and `writes::turns::neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_renamed` in `tests/cli`.
+`writes::turns::a_delivery_that_cannot_be_published_leaves_no_name_and_its_repeat_is_free` and `writes::turns::a_revocation_stops_a_version_that_is_made_already_but_not_the_other_deliveries_in_it` and `writes::turns::neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_not_committed` in `tests/cli`.

@@ -1,6 +1,6 @@
 # `put` respells a name that has a combining accent
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -18,10 +18,10 @@ docs/shares.md: names with accents keep their spelling (S2), as they do through 
 
 ## Fix
 
-None within this protocol, by reading. `ToReceiver::File` and `Folder` have only the path, and `require_writable` refuses one that is not in NFC at the receiver too. A fix must add the spelling to both messages.
+The messages of [the commit](../whole-deliveries.md) carry each name as its writer spells it. A name that the receiver's folder has already keeps the folder's spelling.
 
-`put` could refuse such names instead, but that would stop deliveries from macOS that work today.
+Refusing such names was the only way within the old protocol, and would have stopped deliveries from macOS.
 
 ## Test
 
-`scripts/known-bugs/clients/put-respells-a-name.py`, which is expected to fail.
+`each_name_keeps_its_writers_spelling_unless_the_folder_has_it_in_another` in `tests/cli/writes/commits.rs`.

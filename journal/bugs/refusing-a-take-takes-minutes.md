@@ -20,6 +20,6 @@ A refused publication names every path that it blames. Those are taken back toge
 
 ## Test
 
-`tests/cli/writes/load.rs`, `a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_file`.
+`tests/cli/writes/load.rs`, `a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_delivery`.
 
 That test failed once in CI. The owner's deletion came before the second owner had copied the take, so `grant` of the whole share was rightly refused. The test now grants just the file that it reads back.

@@ -1,6 +1,6 @@
 # An owner can publish a revoked writer's unconfirmed file unawares
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ The copy has only its bytes in common with the delivery. In the second case, onl
 
 ## Fix
 
-The search by inode and time was the attempt, and finds a moved file. One by bytes was weighed, and not built: it cannot tell the copy from an owner's equal file, such as a black frame, and would take that out of the folder. In the second case, taking the file back would drop confirmed frames from the share. Start the receiver before you work in its folder.
+A file has a hidden name until [the commit](../whole-deliveries.md), and no `share` takes such a name. So there is nothing to copy or to keep.
+
+The earlier attempt was a search by inode and time, which finds only a moved file. One by bytes was weighed, and not built: it cannot tell the copy from an owner's equal file, such as a black frame. Both limits still hold for what a killed receiver of release 0.7 has left.
 
 ## Test
 
-`scripts/known-bugs/writes/renamed-copy-publishes-an-unconfirmed-file.py` is expected to fail.
+`no_move_or_copy_publishes_a_file_that_was_never_committed` and `a_backup_that_replaces_a_lost_version_has_all_of_a_delivery_or_none` in `tests/cli/writes/leftovers.rs`.

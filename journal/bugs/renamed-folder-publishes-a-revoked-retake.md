@@ -20,4 +20,4 @@ Both the receiver and `share` looked only at the noted path, for the noted inode
 
 ## Test
 
-`tests/cli/writes/leftovers.rs`, `an_unconfirmed_retake_is_withheld_and_taken_back_wherever_the_owner_has_moved_it`.
+`tests/cli/writes/leftovers.rs`, `no_move_or_copy_publishes_a_file_that_was_never_committed`.

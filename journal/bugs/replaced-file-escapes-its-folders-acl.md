@@ -20,6 +20,8 @@ An ACL shuts a user out of `out`. After a retake, that user reads the first take
 
 The first attempt asked for the ACL's length with an empty buffer, and found no ACL. The script caught that.
 
+Since [the commit](../whole-deliveries.md), a replaced file stays in its own folder, under an ACL of any kind, and `privacy.rs` is gone. No NFSv4 or SMB disk was tried.
+
 ## Test
 
-`tests/cli/writes/users.rs`, `a_user_whom_an_acl_shuts_out_of_a_folder_cannot_read_its_replaced_files`, and the table in `privacy.rs`.
+`tests/cli/writes/users.rs`, `a_user_whom_an_acl_shuts_out_of_a_folder_cannot_read_its_replaced_files`, and `a_delivered_file_inherits_the_default_acl_of_its_folder`.

@@ -22,4 +22,4 @@ Each version costs two syncs of the home in place of one of the log. Each start 
 
 ## Test
 
-`a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back` in `tests/cli/writes/turns.rs`.
+`a_late_copy_of_a_commit_is_refused_once_the_receiver_has_given_it_up` in `tests/cli/writes/turns.rs`.
