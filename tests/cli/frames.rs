@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use countdown_model::{Outcome, SharePath};
 use rustix::fs::{Mode, OFlags};
 
 use crate::common::{BINARY, Cluster, Process, Ran, eventually, skip, write};
@@ -554,6 +555,46 @@ fn numbered_folders_are_delegated_with_a_slash_or_with_no_extension() {
     let inside = cluster.admin().ok("grant reel --to agent-2 --reads 9 --path v1.zarr/a");
     cluster.admin().ok("revoke --share reel --path v#.zarr@1-2");
     cluster.agent(2).refused(4, &format!("cat {inside} v1.zarr/a"));
+}
+
+#[test]
+fn a_job_that_was_given_numbered_folders_with_no_slash_fails_and_is_told_why() {
+    let cluster = Cluster::with(0, 2);
+    let files = ["notes", "z/p.1.exr", "z/p.2.exr/log", "z/v1.zarr/a", "z/v2.zarr/a"];
+    cluster.share(&files.map(|name| (name, 10)));
+    let (parent, job) = (cluster.grant(999), cluster.agent(2));
+    let delegate = |paths| {
+        cluster.agent(1).ok(&format!("delegate {parent} --to agent-2 --reads 50 --path {paths}"))
+    };
+    for paths in ["z/v#.zarr", "notes z/v#.zarr@1-2", "z/p.#.exr z/v#.zarr@2-9"] {
+        let cap = delegate(paths);
+        for command in [format!("get {cap} copy-{cap}"), format!("ls {cap} z")] {
+            assert!(job.refused(4, &command).contains("ends in a slash"), "{paths}");
+        }
+    }
+    for (paths, listed) in [
+        ("z/p.#.exr", "p.1.exr"),
+        ("z/v#.zarr@3-9 z/p.#.exr@1-2", "p.1.exr"),
+        ("z/v#.zarr@1-1 z/v1.zarr/a", "v1.zarr/"),
+    ] {
+        assert_eq!(job.ok(&format!("ls {} z", delegate(paths))), listed);
+    }
+}
+
+/// An open bug: see `journal/bugs/listed-stray-folder-seems-absent.md`.
+#[test]
+#[should_panic = "a stray folder was called absent"]
+fn a_folder_among_frames_is_denied_to_a_reader_that_has_listed_them() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&["p.1.exr", "p.2.exr/log"].map(|name| (name, 10)));
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 99 --path p.#.exr");
+    let found = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = countdown_client::Client::open(cluster.agent(1).home).unwrap();
+        let capability = client.capability(cap.parse().unwrap());
+        capability.list(&SharePath::root()).await.unwrap();
+        capability.stat(&"p.2.exr".parse().unwrap()).await
+    });
+    assert_eq!(found.unwrap_err().outcome(), Outcome::Denied, "a stray folder was called absent");
 }
 
 #[test]

@@ -5,6 +5,8 @@
 //! salts and the number of entries, so it can tell that none was skipped. Otherwise each shown
 //! entry brings its own salt, and only what is shown is proven.
 
+use std::collections::BTreeMap;
+
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::RECOUNT;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
@@ -66,6 +68,34 @@ pub(crate) fn write<'a, N: Node<'a>>(
     };
     out.extend(way);
     Ok(next)
+}
+
+/// Denies the folder at `path` if one of its sequences is granted as files, but names only folders. Its
+/// issuer forgot the slash, and a listing without them would pass for the whole truth.
+pub(crate) fn require_files_in_sequences(
+    scope: &Scope,
+    path: &SharePath,
+    folder: &Folder,
+) -> Result<(), Refusal> {
+    if scope.frames().is_empty() || scope.covers_all(path) {
+        return Ok(());
+    }
+    let frames = |are_folders: bool| {
+        let rows = folder.rows.iter().filter(move |row| row.target.is_folder() == are_folders);
+        rows.filter_map(|row| {
+            let child = path.join(&row.name).ok()?;
+            let range = scope.range_with(&child)?;
+            // Negative frames have the sign in their prefix.
+            Some(((range.prefix.trim_end_matches('-'), range.suffix.as_str()), child))
+        })
+    };
+    let hidden = frames(true).filter(|(_, child)| !scope.shows(child, true));
+    let (mut hidden, mut shown) = (BTreeMap::from_iter(hidden.rev()), frames(false));
+    while let Some((_, child)) = hidden.first_key_value() {
+        let (sequence, _) = shown.next().ok_or_else(|| Refusal::no_frame(child))?;
+        hidden.remove(&sequence);
+    }
+    Ok(())
 }
 
 /// The units that listing `path` to its end costs.

@@ -214,6 +214,9 @@ fn append<'a>(
         }
         Operation::List { ref path, cursor, same_as } => {
             let (found, start) = (admitted.find(top, path)?, out.len());
+            if let (At::Folder(node), 0) = (&found.at, cursor) {
+                listing::require_files_in_sequences(&terms.scope, path, node.folder())?;
+            }
             listing::write(&terms.scope, path, &found, cursor, out)?;
             Ok(require_same(same_as, &terms.scope, path, cursor, &out[start..])?)
         }

@@ -189,10 +189,15 @@ impl Scope {
         self.reveals_counting(path, &Effort::unlimited())
     }
 
+    /// A range with the frame that `path` is, or lies behind.
+    pub fn range_with(&self, path: &SharePath) -> Option<&Frames> {
+        let (among, effort) = ((Among::All, Among::All), &Effort::unlimited());
+        sorted_frames::covering(self.frames(), path.as_str(), among, effort)
+    }
+
     /// The frame that `path` lies behind.
     pub fn frame_above(&self, path: &SharePath) -> Option<SharePath> {
-        let (among, effort) = ((Among::All, Among::All), &Effort::unlimited());
-        let range = sorted_frames::covering(self.frames(), path.as_str(), among, effort)?;
+        let range = self.range_with(path)?;
         let frame = path.lineage().nth(range.folder.parts().count() + 1)?;
         SharePath::in_any_form(frame).ok().filter(|frame| frame != path)
     }
