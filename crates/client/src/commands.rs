@@ -178,8 +178,9 @@ impl Client {
     /// Issues a capability for the share's newest version to each holder, in their order.
     /// Refused if peers lack some of its paths in that version.
     pub async fn grant(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
-        Box::pin(self.require_not_lost(&share, None, issue.scope.clone())).await?;
-        self.issuing_by_name(Command::Grant { share, issue, for_mirror: false }).await
+        let check = Box::pin(self.require_not_lost(&share, None, issue.scope.clone()));
+        self.issuing_if(Command::Grant { share: share.clone(), issue, for_mirror: false }, check)
+            .await
     }
 
     /// Like [`Self::grant`], for one of the share's [`Self::versions`].
@@ -189,11 +190,15 @@ impl Client {
         root: Hash,
         issue: Issue,
     ) -> Result<Vec<CapId>, Refusal> {
-        if Rights::of(root).is_none() {
-            let named = (root != NEWEST).then_some(root);
-            Box::pin(self.require_not_lost(&share, named, issue.scope.clone())).await?;
+        let (named, scope) = ((root != NEWEST).then_some(root), issue.scope.clone());
+        let command = Command::GrantVersion { share: share.clone(), root, issue };
+        match Rights::of(root) {
+            Some(_) => self.issuing_by_name(command).await,
+            None => {
+                self.issuing_if(command, Box::pin(self.require_not_lost(&share, named, scope)))
+                    .await
+            }
         }
-        self.issuing_by_name(Command::GrantVersion { share, root, issue }).await
     }
 
     /// Like [`Self::grant`], for capabilities that follow the share's new versions.

@@ -102,6 +102,15 @@ impl Client {
     /// Sends a command that issues capabilities. Either the caller learns their ids, or the request
     /// is abandoned.
     pub(crate) async fn issuing_by_name(&self, command: Command) -> Result<Vec<CapId>, Refusal> {
+        self.issuing_if(command, async { Ok(()) }).await
+    }
+
+    /// Likewise, but confirms them only if `check` passes. That runs meanwhile, so it adds no round trip.
+    pub(crate) async fn issuing_if(
+        &self,
+        command: Command,
+        check: impl Future<Output = Result<(), Refusal>>,
+    ) -> Result<Vec<CapId>, Refusal> {
         self.revoke_abandoned().await?;
         let name = RequestName::from_random(self.group().network().random());
         // A home that is full or read-only is no reason to refuse.
@@ -109,12 +118,19 @@ impl Client {
         let mut request =
             Pending { name: Some(name), record, has_lent: false, client: self.clone() };
         let is_own = matches!(command, Command::GrantLookup { .. });
-        let answer = match self.group().named_command(name, command).await {
+        let (answer, checked) = tokio::join!(self.group().named_command(name, command), check);
+        let answer = match answer {
             Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
             Ok(Done::Issued(caps)) => Ok(caps),
             Ok(_) => return Err(unexpected()),
             Err(refusal) => Err(refusal),
         };
+        if let (Ok(_), Err(refusal)) = (&answer, checked) {
+            drop(request);
+            // Nobody can use them, and the next command tries again.
+            _ = self.revoke_abandoned().await;
+            return Err(refusal);
+        }
         request.has_lent = answer.is_ok() && !is_own;
         match PROVISIONAL.try_with(Arc::clone) {
             Ok(issued) if answer.is_ok() => issued.lock().push(request),

@@ -223,6 +223,7 @@ fn the_library_grants_no_file_that_the_command_refuses_as_lost() {
         client.grant("reel".parse().unwrap(), Issue { to, reads: 9, scope, leaves: None }).await
     });
     assert!(granted.is_err(), "a lost file was granted");
+    assert_eq!(cluster.admin().json("access reel")["count"], 0);
 }
 
 #[test]
