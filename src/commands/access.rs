@@ -37,6 +37,7 @@ impl Access {
         let typed = self.path.map(|path| Scope::parse([path])).transpose()?;
         let (scope, client) = (widest(typed.clone()).await?, context.client()?);
         let mut lookup = Lookup::of(context, &client, &self.share, typed).await;
+        lookup.add_targets_of_deleted_links(context, &client).await;
         lookup.add_earlier_targets(context, &client).await;
         let parts = lookup.with_targets(&scope).await?.into_iter().map(|it| (None, it));
         let earlier = lookup.earlier_targets.iter().map(|(root, it)| (Some(*root), it.clone()));

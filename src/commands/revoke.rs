@@ -7,7 +7,7 @@ use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt, RequestName};
 use countdown_model::oversight::Reader;
 use countdown_model::query::Reach;
-use countdown_model::{CapId, Hash, Name, Refusal, Scope};
+use countdown_model::{CapId, Name, Refusal, Scope};
 use serde_json::{Value, json};
 
 use super::spelling::{Doubt, Lookup, check_spaces, in_parts, widest};
@@ -111,21 +111,28 @@ impl Revoke {
         let scope = widest(asked.scope.clone()).await?;
         let mut receipt = client.revoke_share(share.clone(), scope.clone()).await?;
         let mut lookup = Lookup::of(context, client, share, asked.scope.clone()).await;
-        let mut parts = vec![scope];
-        if !lookup.targets.is_empty() {
-            parts = lookup.with_targets(&parts[0]).await?;
-            receipt = Receipt { revoked: receipt.revoked, ..Receipt::default() };
-            for part in &parts {
-                receipt += client.revoke_share(share.clone(), part.clone()).await?;
+        let (mut parts, mut revoked_targets) = (vec![scope.clone()], 0);
+        let mut revoke_new_targets = async |lookup: &Lookup| {
+            if lookup.targets.len() > revoked_targets {
+                (parts, revoked_targets) =
+                    (lookup.with_targets(&scope).await?, lookup.targets.len());
+                receipt = Receipt { revoked: receipt.revoked, ..Receipt::default() };
+                for part in &parts {
+                    receipt += client.revoke_share(share.clone(), part.clone()).await?;
+                }
             }
-            lookup.note_targets(context);
-        }
+            Ok::<_, Refusal>(())
+        };
+        revoke_new_targets(&lookup).await?;
+        lookup.add_targets_of_deleted_links(context, client).await;
+        revoke_new_targets(&lookup).await?;
+        lookup.note_targets(context);
         lookup.add_earlier_targets(context, client).await;
         for (root, target) in lookup.earlier_targets.clone() {
             receipt.revoked += client.revoke_pinned(share, root, &target).await?;
             parts.push(target);
         }
-        let doubted = revoke_unlisted(context, client, share, &lookup.unlisted).await?;
+        let doubted = revoke_unlisted(context, client, share, &lookup).await?;
         receipt.revoked += doubted;
         parts.extend((doubted > 0).then(Scope::everything));
         let revoked = Revoked::ShareInParts(share.clone(), in_parts(&parts).await?);
@@ -150,24 +157,28 @@ impl Revoke {
     }
 }
 
-/// Revokes and names all that pins one of the versions `roots`, where a link may lead anywhere. None of it
-/// can be read just now. Returns how many capabilities that ended.
+/// Revokes and names all that pins an unlisted version, where a link may lead anywhere. None of it can be
+/// read just now. After a typo it only names them. Returns how many capabilities that ended.
 async fn revoke_unlisted(
     context: &Context,
     client: &Client,
     share: &Name,
-    roots: &[Hash],
+    lookup: &Lookup,
 ) -> Result<u64, Refusal> {
+    let roots = &lookup.unlisted;
     if roots.is_empty() {
         return Ok(0);
     }
     let mut pinning =
         client.access(share.clone(), Scope::everything(), usize::MAX).await?.capabilities;
     pinning.retain(|it| it.keeps.is_some_and(|root| roots.contains(&root)));
-    let revoked = client.revoke_listed(share, &pinning).await?;
+    let (revoked, fate) = match lookup.has_a_typo() {
+        true => (0, "leaves"),
+        false => (client.revoke_listed(share, &pinning).await?, "includes"),
+    };
     for Reader { id, holder, .. } in pinning {
         context.out.note(format_args!(
-            "this includes {id} of {holder}: no peer holds its version, where that path may be a link"
+            "this {fate} {id} of {holder}: no peer holds its version, where that path may be a link"
         ));
     }
     Ok(revoked)

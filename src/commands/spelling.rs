@@ -37,15 +37,19 @@ pub struct Lookup {
     /// Why the search stopped early.
     failure: Option<anyhow::Error>,
     has_live_grants: bool,
-    /// What is left for [`Self::add_earlier_targets`].
-    pinned: Option<Pinned>,
+    /// What is left once the newest version has been searched.
+    earlier: Option<Earlier>,
 }
 
-/// The earlier versions that capabilities pin, and the paths to follow in them.
-struct Pinned {
+/// The versions before the newest, and the paths to seek in them.
+struct Earlier {
     share: ShareView,
     versions: Vec<KeptVersion>,
     typed: Scope,
+    /// What to list of a version that no peer has whole.
+    parts: Vec<Scope>,
+    /// The items that no grant names.
+    unnamed: Vec<Scope>,
 }
 
 /// How far peers could look paths up in a version.
@@ -63,7 +67,7 @@ pub struct Doubt {
 }
 
 impl Lookup {
-    /// Searches the latest versions. A failure is kept for [`Self::verdict`], so that what was found can
+    /// Searches the newest version. A failure is kept for [`Self::verdict`], so that what was found can
     /// still be acted on.
     pub async fn of(
         context: &Context,
@@ -76,7 +80,7 @@ impl Lookup {
         };
         let missing = typed.apart().collect();
         let mut lookup = Self { missing, has_live_grants: true, ..Self::default() };
-        lookup.failure = lookup.search(context, client, share, typed).await.err();
+        lookup.failure = lookup.search_newest(context, client, share, typed).await.err();
         lookup
     }
 
@@ -102,6 +106,11 @@ impl Lookup {
         Some(escape(&item).to_string())
     }
 
+    /// Whether an item is known to match nothing.
+    pub fn has_a_typo(&self) -> bool {
+        self.failure.is_none() && !self.missing.is_empty()
+    }
+
     /// Fails if an item is known to match nothing.
     pub fn verdict(self, share: &Name) -> Result<Option<Doubt>> {
         let Self { missing, failure, has_live_grants, .. } = self;
@@ -115,8 +124,7 @@ impl Lookup {
         }
     }
 
-    /// Each version is listed at most once.
-    async fn search(
+    async fn search_newest(
         &mut self,
         context: &Context,
         client: &Client,
@@ -126,25 +134,50 @@ impl Lookup {
         let (unnamed, has_live_grants) = client.not_granted(share.clone(), typed.clone()).await?;
         self.has_live_grants = has_live_grants;
         let (share, mirrors) =
-            &tokio::try_join!(client.share(share.clone()), client.mirrors(share.clone()))?;
+            tokio::try_join!(client.share(share.clone()), client.mirrors(share.clone()))?;
         // Links lead from one partial mirror's paths to another's.
         let current = mirrors.iter().filter(|it| it.versions_behind == 0);
         let partial = current.map(|it| &it.scope).filter(|it| **it != Scope::everything());
         let mirrored = joined(partial.chain([&typed])).ok().filter(|it| *it != typed);
         let parts = Vec::from_iter(mirrored.into_iter().chain([typed.clone()]));
-        let (earlier, library) = (earlier_versions(client, share).await?, context.library()?);
+        let versions = earlier_versions(client, &share).await?;
+        let look = async |contents: &Contents| self.look_in(contents).await;
+        with_contents(context, client, &share, share.newest.root, &parts, look).await?;
+        self.earlier = Some(Earlier { share, versions, typed, parts, unnamed });
+        Ok(())
+    }
+
+    /// Seeks what the newest version lacks in those before it, as it may have been a link. That is slow if a
+    /// peer is silent, so a revocation acts on the [`Self::targets`] so far first.
+    pub async fn add_targets_of_deleted_links(&mut self, context: &Context, client: &Client) {
+        if let Some(earlier) = self.earlier.take() {
+            self.failure = self.search_earlier(context, client, &earlier).await.err();
+            self.earlier = Some(earlier);
+        }
+    }
+
+    async fn search_earlier(
+        &mut self,
+        context: &Context,
+        client: &Client,
+        earlier: &Earlier,
+    ) -> Result<()> {
+        let Earlier { share, versions, typed, parts, unnamed } = earlier;
+        // What only a writer's grant names has yet to be written.
+        if self.missing.iter().any(|item| !unnamed.contains(item)) {
+            let unread = client.not_granted_for_reading(share.name.clone(), typed.clone()).await?;
+            self.missing.retain(|item| unnamed.contains(item) || !unread.contains(item));
+        }
+        let library = context.library()?;
         let may_be_held = |it: &&KeptVersion| {
             it.mirrors > 0 || it.has_holders || library.catalog(share.id, it.root).is_ok()
         };
-        let look = async |contents: &Contents| self.look_in(contents).await;
-        with_contents(context, client, share, share.newest.root, &parts, look).await?;
-        // A path that is gone may have been a link, so it is sought even if a grant names it.
-        for version in earlier.iter().filter(may_be_held).take(VERSIONS_SEARCHED - 1) {
+        for version in versions.iter().filter(may_be_held).take(VERSIONS_SEARCHED - 1) {
             if self.missing.is_empty() {
                 break;
             }
             let look = async |contents: &Contents| self.look_in(contents).await;
-            let Err(why) = with_contents(context, client, share, version.root, &parts, look).await
+            let Err(why) = with_contents(context, client, share, version.root, parts, look).await
             else {
                 continue;
             };
@@ -159,18 +192,15 @@ impl Lookup {
         }
         // A path that a grant names was spelled right, even if no version has it.
         self.missing.retain(|item| unnamed.contains(item));
-        let versions = earlier.into_iter().filter(|it| it.has_holders).collect();
-        self.pinned = Some(Pinned { share: share.clone(), versions, typed });
         Ok(())
     }
 
-    /// Follows the paths in each pinned version. That is slow if a peer is silent, so a revocation acts on
-    /// [`Self::targets`] first.
+    /// Follows the paths in each pinned version. That may be as slow, so it comes last.
     pub async fn add_earlier_targets(&mut self, context: &Context, client: &Client) {
-        if let Some(pinned) = self.pinned.take()
-            && let Err(why) = self.follow_in(context, client, &pinned).await
+        if let Some(earlier) = self.earlier.take()
+            && let Err(why) = self.follow_in(context, client, &earlier).await
         {
-            (self.missing, self.failure) = (pinned.typed.apart().collect(), Some(why));
+            (self.missing, self.failure) = (earlier.typed.apart().collect(), Some(why));
         }
     }
 
@@ -178,11 +208,11 @@ impl Lookup {
         &mut self,
         context: &Context,
         client: &Client,
-        pinned: &Pinned,
+        earlier: &Earlier,
     ) -> Result<()> {
-        let Pinned { share, versions, typed } = pinned;
+        let Earlier { share, versions, typed, .. } = earlier;
         let parts = std::slice::from_ref(typed);
-        let lookups = versions.iter().map(async |version| {
+        let lookups = versions.iter().filter(|it| it.has_holders).map(async |version| {
             let mut targets = Vec::new();
             let follow = async |it: &Contents| add_targets(it, version, typed, &mut targets).await;
             let followed = with_contents(context, client, share, version.root, parts, follow).await;

@@ -91,9 +91,32 @@ impl Client {
         share: Name,
         scope: Scope,
     ) -> Result<(Vec<Scope>, bool), Refusal> {
+        self.not_named(share, scope, true).await
+    }
+
+    /// Those that no grant of reads names. Unlike a writer's path, such a grant's was once in the share.
+    pub async fn not_granted_for_reading(
+        &self,
+        share: Name,
+        scope: Scope,
+    ) -> Result<Vec<Scope>, Refusal> {
+        Ok(self.not_named(share, scope, false).await?.0)
+    }
+
+    async fn not_named(
+        &self,
+        share: Name,
+        scope: Scope,
+        counts_writers: bool,
+    ) -> Result<(Vec<Scope>, bool), Refusal> {
         let (mut named, mut has_live_grants, mut next) = (BTreeSet::new(), false, Some(0));
         while let Some(cursor) = next {
-            let query = Query::Spelling { share: share.clone(), scope: scope.clone(), cursor };
+            let query = Query::Spelling {
+                share: share.clone(),
+                scope: scope.clone(),
+                counts_writers,
+                cursor,
+            };
             let page = ask!(self.group(), query, Spelling)?;
             named.extend(page.named);
             (has_live_grants, next) = (has_live_grants || page.has_live_grants, page.next);

@@ -91,9 +91,9 @@ impl Ledger {
             Query::TopUps { device, cursor } => {
                 Answer::TopUps(self.top_ups_page(by, self.devices.named(device)?, *cursor))
             }
-            Query::Spelling { share, scope, cursor } => {
-                Answer::Spelling(self.spelling_page(by, share, scope, from(cursor))?)
-            }
+            Query::Spelling { share, scope, counts_writers, cursor } => Answer::Spelling(
+                self.spelling_page(by, share, scope, *counts_writers, from(cursor))?,
+            ),
             Query::Origin(share) => Answer::Origin(self.origin(*share)),
             Query::Claims { share, after } => Answer::Claims(self.claims(by, share, *after)?),
             Query::Lacked { share, peer, after } => {

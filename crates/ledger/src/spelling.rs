@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_model::limits::COUNT;
 use countdown_model::oversight::Spelling;
+use countdown_model::writing::Rights;
 use countdown_model::{Effort, Frames, Name, Refusal, Scope, SharePath};
 use countdown_tables::{DeviceRef, Slot};
 
@@ -26,6 +27,7 @@ impl Ledger {
         by: DeviceRef,
         name: &Name,
         typed: &Scope,
+        counts_writers: bool,
         first: Slot,
     ) -> Result<Spelling, Refusal> {
         let share = self.overseen_share(by, name, "see who can read it")?;
@@ -41,7 +43,9 @@ impl Ledger {
             // A device with no copy grants itself such a one to look for a path, just as it was typed.
             let is_listing =
                 self.issuers.of(slot) == Some(cap.holder) && cap.units().granted == COUNT;
-            let is_new = |_: &_| (cap.for_mirror || !is_listing) && seen.insert(cap.scope);
+            let counts = (cap.for_mirror || !is_listing)
+                && (counts_writers || Rights::of(cap.root).is_none());
+            let is_new = |_: &_| counts && seen.insert(cap.scope);
             if let Some(own) = self.scopes.get(cap.scope).filter(is_new) {
                 // What takes too long to compare counts as not named.
                 let named = items.extract_if(.., |it| {

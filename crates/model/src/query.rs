@@ -120,7 +120,7 @@ pub enum Query {
     /// What a device added, as an owner, to capabilities that others had issued.
     TopUps { device: Name, cursor: u64 },
     /// Which items of `scope` a grant of the share names. For its owners and administrators.
-    Spelling { share: Name, scope: Scope, cursor: u64 },
+    Spelling { share: Name, scope: Scope, counts_writers: bool, cursor: u64 },
     /// `Portal`: that of this device.
     Portal(Name),
     /// `Capability`: the link whose secret has this hash. For whoever may revoke it.

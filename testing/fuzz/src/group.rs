@@ -301,7 +301,12 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::ManifestHolders(name(9)),
         Query::Appointees { device: name(OWNER), cursor: 0 },
         Query::TopUps { device: name(OWNER), cursor: 0 },
-        Query::Spelling { share: name(9), scope: Scope::everything(), cursor: 0 },
+        Query::Spelling {
+            share: name(9),
+            scope: Scope::everything(),
+            counts_writers: true,
+            cursor: 0,
+        },
         Query::Unheld { device: name(PEER), cursor: 0 },
         Query::Shares { cursor: 0 },
         Query::VisibleShares { cursor: 0 },
