@@ -87,7 +87,7 @@ impl Folder {
     }
 
     /// Drops its name index if an earlier release made this very folder, so that its hash stays.
-    pub fn unindexed_if(self, was_made: impl Fn(&FolderRef) -> bool) -> Self {
+    pub fn unindexed_if(self, was_made: impl FnOnce(&FolderRef) -> bool) -> Self {
         let key = FolderKey::unindexed(self.key.secret);
         let summary = key.summary(self.rows.len() as u32);
         match was_made(&FolderRef::new(summary, self.top_value(), self.modified)) {

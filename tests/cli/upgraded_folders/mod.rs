@@ -126,6 +126,32 @@ fn a_sole_owners_folder_carries_on_with_no_step() {
     }
 }
 
+/// Whether sharing again mends the newest version, after `change` and then the loss of all its records.
+fn is_mended_after(change: &str) -> bool {
+    let show = Upgraded::after("sole", Release::V0_5);
+    let library = || Library::open(show.cluster.path(LIBRARY)).unwrap();
+    let stored = library().newest(0).unwrap();
+    show.share("find reel -exec touch -d @1000000000 {} +", "reel", 0);
+    assert_eq!(library().newest(0).unwrap(), stored, "an unchanged folder made a version");
+    show.share(change, "reel", 0);
+    let damaged = library().newest(0).unwrap().unwrap().root;
+    show.share(&format!("truncate -s 20 {LIBRARY}/shares/reel/*.folders"), "reel", 0);
+    library().manifest(0, damaged).is_ok()
+}
+
+#[test]
+fn an_unchanged_folder_makes_no_version_and_mends_the_records_of_its_release() {
+    assert!(is_mended_after("true"));
+    assert!(is_mended_after("echo edit > reel/kept"));
+}
+
+/// An open bug: see `journal/bugs/mixed-version-is-not-mended.md`.
+#[test]
+#[should_panic = "the version stays damaged"]
+fn so_it_does_if_only_some_of_its_subfolders_have_changed_since() {
+    assert!(is_mended_after("echo edit > reel/a/plate"), "the version stays damaged");
+}
+
 #[test]
 fn an_exact_copy_carries_on_once_it_has_been_shared() {
     for release in RELEASES {

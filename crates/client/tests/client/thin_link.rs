@@ -65,7 +65,10 @@ async fn a_frozen_mirror_is_left_after_a_second_if_it_was_fetching_and_at_once_i
 
 /// So many on-demand mirrors that have no source, 20 ms away, and last the publisher.
 fn behind_cut_off_mirrors(mirrors: usize, size: u64) -> World {
-    let world = World::new(mirrors + 1, &[("f", size)]);
+    cut_off(World::new(mirrors + 1, &[("f", size)]), mirrors)
+}
+
+fn cut_off(world: World, mirrors: usize) -> World {
     for mirror in 0..mirrors {
         world.state().peers[mirror].role = Some(Role::OnDemand);
         world.state().peers[mirror].distance = Duration::from_millis(20);
@@ -105,11 +108,10 @@ async fn a_publisher_with_no_room_leaves_a_long_read_to_the_mirrors_that_have_a_
 #[tokio::test(start_paused = true)]
 async fn mirrors_with_no_source_are_not_asked_in_circles_once_the_publisher_has_refused() {
     for word in [Refusal::Replaced, Refusal::Unreadable, Refusal::NoSuchPath] {
-        let (world, began) = (behind_cut_off_mirrors(6, 10), Instant::now());
-        // A true publisher proves that the file is absent.
-        if !matches!(word(path("g")), Refusal::NoSuchPath(_)) {
-            world.set(6, Mood::Refusing(word(path("g"))));
-        }
+        // The absence of a granted path has no proof, so it is the publisher's word too.
+        let scope = countdown_model::Scope::parse(["f", "g"]).unwrap();
+        let (world, began) = (cut_off(World::scoped(7, &[("f", 10)], scope), 6), Instant::now());
+        world.set(6, Mood::Refusing(word(path("g"))));
         assert_eq!(world.capability().read(&path("g"), 0, 9).await, Err(word(path("g"))));
         assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
     }

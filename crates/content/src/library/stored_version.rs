@@ -201,11 +201,12 @@ impl StoredVersion {
         self.subfolder(path).filter(|(found, _)| *found == wanted).map(|(_, address)| address)
     }
 
-    /// Whether `folder` stands for its folder at `path`, even if that one's record is damaged.
-    pub fn has_folder(&self, path: &SharePath, folder: &FolderRef) -> bool {
-        match path.is_root() {
-            true => self.root == Hash(folder.value()),
-            false => self.address_if(path, folder).is_some(),
+    /// Whether `folder` stands for its folder at `path`, even if that one's record is damaged. Fails if
+    /// the record of a folder above it is.
+    pub fn has_folder(&self, path: &SharePath, folder: &FolderRef) -> Result<bool, Fault> {
+        match path.parent() {
+            None => Ok(self.root == Hash(folder.value())),
+            Some(above) => self.folder(&above).map(|_| self.address_if(path, folder).is_some()),
         }
     }
 

@@ -266,11 +266,29 @@ impl Library {
         newest: Option<&StoredVersion>,
         alike: Option<&&StoredVersion>,
     ) -> Result<Top, LibraryError> {
-        let mut builder = Builder::new(&run.share_dir, &self.key)?;
-        let reading = Reading::of_scan(scan, only, kept, alike.copied(), &mut builder)?;
-        let under = if reading.is_whole() { alike.copied() } else { newest };
-        let top = reading.lay_over(under, dropped, &mut builder)?;
-        run.finish(builder.writer, top.root, top.address).map(|()| top)
+        let build = |presumes_old| {
+            let mut builder = Builder::new(&run.share_dir, &self.key)?;
+            builder.damage.presumes_old = presumes_old;
+            let reading = Reading::of_scan(scan, only, kept, alike.copied(), &mut builder)?;
+            let under = if reading.is_whole() { alike.copied() } else { newest };
+            reading.lay_over(under, dropped, &mut builder).map(|top| (builder, top))
+        };
+        let finish = |builder: Builder, top: Top| {
+            run.finish(builder.writer, top.root, top.address).map(|()| top)
+        };
+        let is_as_before = |top: Top| alike.is_some_and(|it| it.root == top.root);
+        let (builder, top) = build(false)?;
+        if !builder.damage.hides_a_folder || is_as_before(top) {
+            return finish(builder, top);
+        }
+        // A damaged folder is mended only if it comes to the same hash, so try an earlier release's.
+        drop(builder);
+        let (builder, top) = build(true)?;
+        if builder.damage.has_mended_old || is_as_before(top) {
+            return finish(builder, top);
+        }
+        drop(builder);
+        build(false).and_then(|(builder, top)| finish(builder, top))
     }
 }
 

@@ -25,6 +25,18 @@ pub(super) struct Builder<'a> {
     share_dir: &'a ShareDir,
     secret: [u8; 32],
     pub writer: FolderWriter,
+    pub damage: Damage,
+}
+
+/// A damaged record does not tell whether the folders below it have a name index.
+#[derive(Default)]
+pub(super) struct Damage {
+    /// They are taken for those of release 0.7 or an earlier one, which have none.
+    pub presumes_old: bool,
+    /// Some folder lies below such a record.
+    pub hides_a_folder: bool,
+    /// A damaged folder of such a release has come to its hash again.
+    pub has_mended_old: bool,
 }
 
 pub(super) struct Reading<'a> {
@@ -56,7 +68,12 @@ type Done = HashMap<SharePath, (FolderRef, Address)>;
 impl<'a> Builder<'a> {
     pub fn new(share_dir: &'a ShareDir, key: &[u8; 32]) -> Result<Self, LibraryError> {
         let secret = share_dir.secret(key);
-        Ok(Self { share_dir, secret, writer: FolderWriter::new(share_dir)? })
+        Ok(Self {
+            share_dir,
+            secret,
+            writer: FolderWriter::new(share_dir)?,
+            damage: Damage::default(),
+        })
     }
 
     /// Stores a tree, of whose folders each precedes those in it.
@@ -88,9 +105,26 @@ impl<'a> Builder<'a> {
         rows.sort_by(|(one, _), (other, _)| one.name.cmp(&other.name));
         let (rows, held): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let folder = Folder::keyed(&self.secret, path, modified, rows)
-            .unindexed_if(|old| earlier.is_some_and(|earlier| earlier.has_folder(path, old)));
+            .unindexed_if(|old| earlier.is_some_and(|it| self.damage.takes_for_old(it, path, old)));
         let earlier = earlier.and_then(|earlier| earlier.folder(path).ok()?);
         Ok((folder.reference(), self.writer.add(&folder, &held, earlier)?))
+    }
+}
+
+impl Damage {
+    /// Whether `earlier` has `old`, a folder with no name index, at `path`.
+    fn takes_for_old(
+        &mut self,
+        earlier: &StoredVersion,
+        path: &SharePath,
+        old: &FolderRef,
+    ) -> bool {
+        let Ok(is_old) = earlier.has_folder(path, old) else {
+            self.hides_a_folder = true;
+            return self.presumes_old;
+        };
+        self.has_mended_old |= is_old && self.presumes_old && earlier.folder(path).is_err();
+        is_old
     }
 }
 
