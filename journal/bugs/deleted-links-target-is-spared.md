@@ -27,7 +27,7 @@ What is left: a device that can list no version with the link. That is any but t
 
 ## Cost
 
-A path that no version has, such as a writer's folder, is sought in up to 16 versions. The grants that name it are revoked before that.
+A deleted path that a reader's grant names is sought in up to 16 versions. The command exits with 6 if all peers of such a version are stopped. The grants that name the path, and the targets of the links that still exist, are revoked before that. A path that only a writer's grant names is not sought.
 
 ## Test
 

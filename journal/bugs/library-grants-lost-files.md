@@ -22,7 +22,7 @@ Letting the ledger say when to doubt was weighed, and not built. It takes a new 
 
 ## Cost
 
-One query before a grant of the library. The command already made it.
+One query with each grant of the library. It first went before the grant, which made three round trips of two. It now runs beside the grant, which is confirmed only if the check passes. So a refused grant leaves two rows in the audit trail, though nobody could use it.
 
 ## Test
 

@@ -37,7 +37,7 @@ A new field on the wire would spare `mirror verify`, but not the revocation: not
 
 ## Cost
 
-A bystander among those capabilities must be granted again if the mirror returns.
+A bystander among those capabilities must be granted again if the mirror returns. At first a typo revoked them too, and then failed. Now a command that exits with 3 only names them.
 
 ## Test
 

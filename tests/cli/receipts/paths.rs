@@ -173,26 +173,27 @@ fn a_typo_revokes_no_grant_of_a_version_whose_mirror_was_dismissed() {
     cluster.agent(1).bytes(&format!("cat {cap} takes/1"));
 }
 
-/// The first version has `gone`, and only `peer-1` has that version. In the second, `hero` leads to `take`.
-fn behind_an_earlier_publisher() -> Cluster {
-    let cluster = Cluster::with(1, 1);
+/// The first version has `gone`, and its peers are stopped. In the second, `hero` leads to `take`.
+fn behind_stopped_peers() -> Cluster {
+    let cluster = Cluster::with(2, 1);
     let (admin, first) = (cluster.admin(), cluster.device("peer-1"));
     ["old/gone", "new/take"].into_iter().for_each(|file| write(cluster.path(file), file));
     symlink("take", cluster.path("new/hero")).unwrap();
     first.ok("share old --name reel");
     first.ok("owners reel --add admin");
+    admin.ok("mirror add reel --to peer-2");
     admin.ok("grant reel --to agent-1 --reads 9 --follow --path gone");
-    admin.ok("share new --name reel --allow-revert --delete-unseen");
+    admin.ok("share new --name reel --allow-revert --delete-unseen --wait");
+    ["peer-1", "peer-2"].into_iter().for_each(|peer| cluster.stop(peer));
     cluster
 }
 
 #[test]
 fn a_writers_unwritten_folder_is_revoked_without_the_peers_of_earlier_versions() {
-    let cluster = behind_an_earlier_publisher();
+    let cluster = behind_stopped_peers();
     let admin = cluster.admin();
     admin.ok("receive reel");
     admin.ok("grant reel --to agent-1 --writes 9 --path render/v1");
-    cluster.stop("peer-1");
     admin.ok("revoke --share reel --path render/v1");
     // A reader's path was there once, and may have been a link.
     admin.ok("grant reel --to agent-1 --reads 9 --path take");
@@ -201,10 +202,9 @@ fn a_writers_unwritten_folder_is_revoked_without_the_peers_of_earlier_versions()
 
 #[test]
 fn a_links_target_is_revoked_before_a_deleted_path_is_sought() {
-    let cluster = behind_an_earlier_publisher();
+    let cluster = behind_stopped_peers();
     let admin = cluster.admin();
     let cap = admin.ok("grant reel --to agent-1 --reads 9 --follow --path take");
-    cluster.stop("peer-1");
     admin.run("revoke --share reel --path hero gone");
     // Each look-up is granted and revoked, so the audit trail shows the order.
     let trail = admin.json("audit --share reel");
