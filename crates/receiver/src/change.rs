@@ -170,7 +170,8 @@ impl Change {
             Ok(permit) if matches!(judged.verdict, Verdict::Create | Verdict::Replace) => permit,
             permit => return Ok(self.without_bytes(&judged, permit)),
         };
-        store.layout.require_fit(&judged.spot.folder)?;
+        self.note_staging(judged.spot.way.clone())?;
+        store.layout.require_fit(&judged.spot.folder, cap)?;
         let folder = place.folder.clone();
         let staged =
             match Staged::open(store, (place, lock), content, OFlags::CREATE | OFlags::EXCL) {
@@ -226,7 +227,7 @@ impl Change {
         Ok((spot, Hidden { folder, name }, is_staged))
     }
 
-    /// After the file is made, so that no sweep can miss it and forget the folder.
+    /// Call it again after a file is made, as a sweep may have forgotten the folder meanwhile.
     fn note_staging(&self, folder: String) -> io::Result<()> {
         let (log, cap) = (&self.sender.store.log, self.sender.writer.cap);
         if log.notes().folders_staged_in(cap).is_some_and(|it| it.contains(&folder)) {

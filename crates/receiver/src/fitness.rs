@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use countdown_host::durable;
+use countdown_model::CapId;
 use countdown_model::delivery::STAGED_PREFIX;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
 use rustix::io::Errno;
@@ -21,9 +22,10 @@ pub const UNFIT_DISK: io::ErrorKind = io::ErrorKind::Unsupported;
 const SIGNS: usize = 48;
 
 /// Fails with what the disk of `folder` cannot do. A full disk, or a closed folder, fails with its own error.
-pub fn require_fit(folder: &File) -> io::Result<()> {
+/// Its files are named as if `cap` had staged them, so that those which a kill leaves are swept.
+pub fn require_fit(folder: &File, cap: CapId) -> io::Result<()> {
     let trial = format!("{STAGED_PREFIX}trial-{:016x}", rand::random::<u64>());
-    let names = ["first", "second", "named", "kept"].map(|it| format!("{trial}-{it}"));
+    let names = ["first", "second", "named", "kept"].map(|it| format!("{trial}-{it}-{cap}"));
     let tried = try_all(folder, &names);
     for name in names {
         unlinkat(folder, name, AtFlags::empty()).ok();

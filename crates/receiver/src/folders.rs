@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
 use countdown_content::folder_identity;
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{CapId, Name, Refusal, Scope};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ pub async fn receive(
     let folder = folder.canonicalize().map_err(failed)?;
     let area = Area::in_folder(&folder, share, client.group().network().device());
     let locked = match area.make(&[]) {
-        Ok(_) => match File::open(&area.dir).and_then(|it| require_fit(&it)) {
+        Ok(_) => match File::open(&area.dir).and_then(|it| require_fit(&it, CapId::default())) {
             Err(error) if error.kind() == UNFIT_DISK => return Err(unfit(&folder, &error)),
             tried => tried.map(|()| None).map_err(failed)?,
         },

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use countdown_model::SharePath;
+use countdown_model::{CapId, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{Dir, Mode, OFlags, ResolveFlags};
 
@@ -36,10 +36,10 @@ impl Layout {
     }
 
     /// Tries each disk once.
-    pub fn require_fit(&self, folder: &File) -> io::Result<()> {
+    pub fn require_fit(&self, folder: &File, cap: CapId) -> io::Result<()> {
         let (disk, mut fit) = (folder.metadata()?.dev(), self.fit.lock());
         if !fit.contains(&disk) {
-            require_fit(folder)?;
+            require_fit(folder, cap)?;
             fit.insert(disk);
         }
         Ok(())

@@ -284,3 +284,20 @@ fn a_folder_that_takes_no_name_holds_up_no_other_delivery_of_its_version() {
     drop(closed);
     eventually("it gets its name", || fs::read(cluster.path("reel/a/f")).ok());
 }
+
+#[test]
+fn what_a_kill_leaves_of_a_disks_trial_goes_with_the_capability() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "9");
+    let Some(strace) = inject(&cluster, "renameat2:signal=KILL", Some("reel")) else {
+        return skip("strace, and leave to attach it");
+    };
+    write(cluster.path("f"), "frame");
+    super::faults::put_until_killed(&cluster, strace, &format!("put {cap} f"));
+    let others =
+        || fs::read_dir(cluster.path("reel")).unwrap().count() - ["plate", ".countdown"].len();
+    assert_eq!(others(), 2);
+    cluster.restart("admin");
+    cluster.admin().ok(&format!("revoke {cap}"));
+    eventually("they are deleted", || (others() == 0).then_some(()));
+}
