@@ -43,6 +43,8 @@ pub struct Dates {
     used: i64,
     /// What the caller has yet to store.
     pub unsaved: Vec<(u64, Record)>,
+    /// Set when a record says more than a later time of use. The caller clears it.
+    pub has_news: bool,
 }
 
 /// What a name was when it was last shown. Times are nanoseconds since 1970.
@@ -208,7 +210,7 @@ impl Dates {
     /// Records a time that never falls.
     fn advance(&mut self, key: u64, now: Modified) {
         let used = self.records.get(&key).map_or(now.0, |it| it.used.max(now.0));
-        self.record(key, Record { used, ..Record::default() });
+        self.store(key, Record { used, ..Record::default() });
     }
 
     fn date_of_change(
@@ -283,6 +285,12 @@ impl Dates {
     }
 
     fn record(&mut self, key: u64, record: Record) {
+        let is_renewed = |old: &Record| record == Record { used: record.used, ..*old };
+        self.has_news |= !self.records.get(&key).is_some_and(is_renewed);
+        self.store(key, record);
+    }
+
+    fn store(&mut self, key: u64, record: Record) {
         if self.records.len() >= MAX_RECORDS {
             self.records.retain(|key, _| *key == LAST_READ);
             self.by_identity.clear();

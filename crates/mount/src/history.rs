@@ -25,6 +25,9 @@ const SUFFIX: &str = ".dates1";
 /// The log of a mount whose reads the kernel may be answering unseen. It counts as a read whenever it
 /// is loaded.
 const READING_SUFFIX: &str = ".reading.dates1";
+/// The log of a mount that answers calls. If that is killed, the log may lack its last times of use,
+/// so it counts as a read when it is found.
+const SERVING_SUFFIX: &str = ".serving.dates1";
 const RECORD_BYTES: usize = 40;
 /// A log is written afresh when it has twice the records that count, and this many more.
 const SPARE_RECORDS: usize = 1 << 16;
@@ -60,8 +63,8 @@ struct Disk {
     loaded: Loaded,
 }
 
-/// How many bytes of each log were taken in.
-type Loaded = HashMap<PathBuf, u64>;
+/// How many bytes of each log were taken in, and whether its mount had ended.
+type Loaded = HashMap<PathBuf, (u64, bool)>;
 
 struct Log {
     file: File,
@@ -87,34 +90,30 @@ impl History {
         Ok(Self(Arc::new(Shared { folder, memory, disk: Mutex::new(Disk { log, loaded }) })))
     }
 
+    /// To be called before the first answer, and followed by [`Self::finish`].
+    pub fn begin(&self) {
+        self.rename_log(SERVING_SUFFIX);
+    }
+
     /// Notes that the device reads now.
     pub fn on_read(&self) {
         self.on_use(Dates::on_read);
     }
 
-    /// Notes that the device may read at any time, until [`Self::on_last_read`].
+    /// Notes that the device may read at any time, until [`Self::finish`].
     pub fn on_unseen_reads(&self) {
         self.rename_log(READING_SUFFIX);
     }
 
-    pub fn on_last_read(&self) {
-        self.on_read();
-        self.rename_log(SUFFIX);
-    }
-
-    /// Waits a while for the records that are not on the disk yet.
+    /// Marks the log as whole, and waits a while for the records that are not on the disk yet.
     pub fn finish(&self) {
+        self.rename_log(SUFFIX);
         ERRANDS.finish(LAST_WAIT);
     }
 
     fn rename_log(&self, suffix: &'static str) {
         if std::mem::replace(&mut self.0.memory.lock().suffix, suffix) != suffix {
-            let shared = self.0.clone();
-            let save = move || {
-                shared.save();
-                Ok(())
-            };
-            ERRANDS.run(save).ok();
+            self.save_now();
         }
     }
 
@@ -135,19 +134,31 @@ impl History {
         }
     }
 
-    /// Runs `change` with the present time, and has what it records stored at once. To wait for that
-    /// would cost as much as the call.
+    /// Runs `change` with the present time, and stores what it records. News is waited for, or a
+    /// mount that is killed after its answer would forget it. Times of use are not, as every call moves one.
     pub fn with<T>(&self, change: impl FnOnce(&mut Dates, Modified) -> T) -> T {
         let mut memory = self.0.memory.lock();
         let result = change(&mut memory.dates, now());
         let is_unsaved = !memory.dates.unsaved.is_empty();
         memory.bound_the_log();
-        if is_unsaved && !std::mem::replace(&mut memory.will_be_saved, true) {
+        if std::mem::take(&mut memory.dates.has_news) {
+            drop(memory);
+            self.save_now();
+        } else if is_unsaved && !std::mem::replace(&mut memory.will_be_saved, true) {
             drop(memory);
             let shared = self.0.clone();
             ERRANDS.post(move || shared.save());
         }
         result
+    }
+
+    fn save_now(&self) {
+        let shared = self.0.clone();
+        let save = move || {
+            shared.save();
+            Ok(())
+        };
+        ERRANDS.replace(self.0.folder.clone(), save).ok();
     }
 }
 
@@ -173,7 +184,7 @@ impl Shared {
     fn load_others(&self) -> io::Result<()> {
         let Disk { log, loaded } = &mut *self.disk.lock();
         if let Some(own) = log {
-            loaded.insert(own.path.clone(), own.file.stream_position()?);
+            loaded.insert(own.path.clone(), (own.file.stream_position()?, false));
         }
         load_all(&self.folder, &self.memory, loaded).map(drop)
     }
@@ -270,12 +281,14 @@ fn load_all(
                 }
                 file => file?,
             };
-            ended.extend(file.try_lock_shared().is_ok().then(|| path.clone()));
-            if path.to_string_lossy().ends_with(READING_SUFFIX) {
+            let (from, had_ended) = loaded.get(&path).copied().unwrap_or_default();
+            let (name, has_ended) = (path.to_string_lossy(), file.try_lock_shared().is_ok());
+            let was_killed = has_ended && !had_ended && name.ends_with(SERVING_SUFFIX);
+            if was_killed || name.ends_with(READING_SUFFIX) {
                 memory.lock().dates.on_read(modified(SystemTime::now()));
             }
-            let from = loaded.get(&path).copied().unwrap_or_default();
-            present.insert(path, load(file, from, memory)?);
+            ended.extend(has_ended.then(|| path.clone()));
+            present.insert(path, (load(file, from, memory)?, has_ended));
         }
         *loaded = present;
         return Ok(ended);
@@ -327,6 +340,27 @@ mod tests {
             history.on_read();
             assert!(edited <= history.with(|dates, _| dates.last_read()));
         }
+    }
+
+    #[test]
+    fn a_killed_mount_counts_once_as_a_read_and_a_running_or_finished_one_does_not() {
+        let top = tempfile::tempdir().unwrap();
+        let [watching, finished, killed] =
+            [(); 3].map(|()| History::open(top.path().into()).unwrap());
+        let last_read = || {
+            ERRANDS.finish(Duration::from_secs(60));
+            watching.0.load_others().unwrap();
+            watching.with(|dates, _| dates.last_read())
+        };
+        let never = last_read();
+        [&finished, &killed].into_iter().for_each(History::begin);
+        finished.finish();
+        drop(finished);
+        assert_eq!(last_read(), never);
+        drop(killed);
+        let found = last_read();
+        assert!(found > never);
+        assert_eq!(last_read(), found);
     }
 
     #[test]

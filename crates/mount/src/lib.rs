@@ -119,6 +119,7 @@ impl Mount {
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
         let Self { mut session, state, unmounter, point, device } = self;
+        state.history.begin();
         let (view, top) = (state.views.newest(), SharePath::root());
         let kind = timeout(TOP_TIME_WAIT, view.names.look_up(&top, false)).await;
         let kind = kind.ok().and_then(Result::ok).unwrap_or(Kind::Folder(None));

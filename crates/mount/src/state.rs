@@ -305,7 +305,7 @@ impl State {
     /// A job goes on making things from what it has read for as long as it keeps its mount.
     pub fn on_end(&self) {
         if self.has_read.load(Ordering::Relaxed) {
-            self.history.on_last_read();
+            self.history.on_read();
         }
         self.history.finish();
     }

@@ -37,6 +37,23 @@ fn make_sees_a_frame_that_was_gone_and_is_back_as_it_was() {
 }
 
 #[test]
+fn a_mount_that_is_killed_just_after_a_read_has_recorded_it() {
+    let (cluster, names) =
+        (mirrored(&[("other", 9)]), Vec::from_iter(('a'..='l').map(String::from)));
+    publish(&cluster, &format!("echo old | tee {}", names.join(" ")));
+    let cap = grant_following(&cluster, "--reads 999");
+    for name in &names {
+        let mut mount = cluster.agent(1).start(&format!("mount {cap} at-{name} --foreground"));
+        let bytes = std::fs::read(cluster.path(format!("at-{name}/{name}"))).unwrap();
+        mount.kill();
+        write(cluster.path(format!("made/{name}")), bytes);
+    }
+    publish(&cluster, "echo newer | tee ?; touch -d 2001-01-01 ?");
+    let _mount = Mount::of(&cluster, cap);
+    assert_eq!(shell(&cluster, "cp -u mnt/? made; sort -u made/*"), "newer\n");
+}
+
+#[test]
 fn a_change_is_late_for_what_was_read_through_another_mount() {
     let cluster = mirrored(&[("grade", 9)]);
     let cap = grant_following(&cluster, "--reads 100");
