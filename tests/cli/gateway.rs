@@ -107,10 +107,46 @@ fn a_home_that_hangs_holds_up_no_file_and_no_revocation_and_joins_no_parts() {
     unless_hung(&home, || {
         assert_eq!(gateway.get("shot/b", &[]).body, noise("shot/b", 100));
         assert_eq!(gateway.get("shot/", &[]).status, 200);
-        assert_eq!(gateway.get("a", &["-r", "50-"]).outcome().1, "replaced");
+        let range = gateway.curl("a", &["-r", "50-", "--max-time", "1"]);
+        assert_eq!((range.code, range.stdout.len()), (28, 0), "a bare range waits for the record");
         gateway.revoke();
         eventually("it is refused", || (gateway.get("a", &[]).status == 403).then_some(()));
     });
+}
+
+#[test]
+fn a_stall_of_the_home_refuses_no_range_and_loses_no_record() {
+    let cluster = Cluster::new();
+    cluster.share(&[("first", 100), ("whole", 100), ("part", 100)]);
+    let Some(home) = RemoteHome::of(&cluster, "agent-1") else { return };
+    let gateway = Gateway::start(&cluster, 99);
+    let ask = |range| {
+        let mut curl = cluster.command("curl");
+        curl.args(["-qsS", "--noproxy", "*", "-r", range, &gateway.url("part")]);
+        curl.stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let recorded = || {
+        let files = fs::read_dir(cluster.path("nas/parts")).unwrap().flatten();
+        files.map(|it| it.metadata().unwrap().len()).sum::<u64>()
+    };
+    assert_eq!(gateway.get("first", &[]).status, 200);
+    let row = recorded();
+    unless_hung(&home, || {
+        // The first write is given up, and so the second does not begin.
+        ["part", "whole"].into_iter().for_each(|it| assert_eq!(gateway.get(it, &[]).status, 200));
+    });
+    eventually("both are recorded", || (recorded() == 3 * row).then_some(()));
+
+    let mut waiting = Vec::new();
+    unless_hung(&home, || {
+        waiting.extend(["10-19", "50-"].map(ask));
+        // This gives the record up, so the first two have waited for longer than that.
+        assert_eq!(gateway.get("whole", &[]).status, 200);
+        waiting.push(ask("20-29"));
+    });
+    for (curl, range) in waiting.into_iter().zip([10..20, 50..100, 20..30]) {
+        assert_eq!(curl.wait_with_output().unwrap().stdout, noise("part", 100)[range]);
+    }
 }
 
 /// Shares `reel/clip.mov`, of 0.88 MiB a frame, with its index at the end.

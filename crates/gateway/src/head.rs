@@ -1,12 +1,14 @@
 //! The status and headers of a reply with a file, and which bytes its body needs. It reads none.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{Capability, FileEntry};
+use countdown_host::Need;
 use countdown_model::{Hash, Refusal, SharePath};
 use headers::{ETag, HeaderMapExt, IfMatch, IfRange, LastModified};
 
@@ -34,7 +36,7 @@ pub struct FileRequest<'a> {
     pub follows: bool,
     /// Whether the same URL may give other bytes at the next request.
     pub moves: bool,
-    pub parts: &'a PartsRecord,
+    pub parts: &'a Arc<PartsRecord>,
     pub viewings: &'a Viewings,
 }
 
@@ -96,8 +98,13 @@ impl FileRequest<'_> {
         let tag = format!("\"{}\"", entry.hash);
         let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");
         let common = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".into())];
+        let viewed = self.content_of_its_viewing(entry.hash);
+        let need = match self.reader(entry, false) {
+            Reader::Peeks | Reader::Seeks | Reader::Resumes if viewed.is_none() => Need::Required,
+            _ => Need::Optional,
+        };
         let history = match self.may_keep_a_part() {
-            true => self.parts.history(capability.terms().await?.share, self.path).await,
+            true => self.parts.history(capability.terms().await?.share, self.path, need).await,
             false => History::default(),
         };
         let mut sent = Sent::of(entry);
@@ -111,7 +118,6 @@ impl FileRequest<'_> {
         if let Some(status) = failed.or_else(|| precondition::failed(headers, Some(&etag))) {
             return Ok(Head::Alone((status, common).into_response()));
         }
-        let viewed = self.content_of_its_viewing(entry.hash);
         if self.may_keep_a_part() {
             // Any later date may be that of a download, and a change can arrive long after its time.
             let reader = self.reader(entry, since == unchanged && history.is_named_by_date(sent));
@@ -191,13 +197,15 @@ impl FileRequest<'_> {
         is_unaccounted: bool,
     ) -> Result<bool, Refusal> {
         let share = capability.terms().await?.share;
-        if let Err(error) = self.parts.write(share, [(self.path, sent)]).await {
+        let need = if is_unaccounted { Need::Required } else { Need::Optional };
+        if let Err(error) = self.parts.write(share, [(self.path, sent)], need).await {
             tracing::warn!("a download of `{}` cannot be recorded on the disk: {error}", self.path);
             // An earlier process may have failed to record the reader's part in the same way.
             if is_unaccounted {
                 return Ok(false);
             }
             self.parts.remember(share, self.path, sent);
+            self.parts.catch_up_later();
         }
         Ok(true)
     }

@@ -8,9 +8,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_host::Patience;
+use countdown_host::{Need, Patience};
 use countdown_model::{ShareId, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
 use lru::LruCache;
@@ -26,8 +27,11 @@ const MAX_DATE: u64 = 1 << 34;
 const PART_TAGS: [(Part, Field); 3] =
     [(Part::Headers, *b"headers:"), (Part::Bytes, *b"bytes:::"), (Part::LaterBytes, *b"later:::")];
 
-/// A disk that takes longer counts as one that fails, which costs readers only their plain ranges.
-static DISK: Patience = Patience::new(Duration::from_secs(5));
+/// How long a request waits for the record if it can be answered without.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// These are apart, as a disk that is busy or frozen still gives what the kernel has cached.
+static READS: Patience = Patience::new(PATIENCE);
+static WRITES: Patience = Patience::new(PATIENCE);
 
 type Field = [u8; 8];
 /// A path's key, the content, the part's tag, the date and the size. Release 0.6 wrote only the first two.
@@ -40,13 +44,15 @@ pub struct PartsRecord {
     synced: Mutex<LruCache<Row, ()>>,
     /// What the disk has yet to take, by each path's key.
     unwritten: Mutex<HashMap<Field, HashSet<Sent>>>,
+    /// Held by the task that waits for the disk to take those.
+    catching_up: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl PartsRecord {
     /// With no folder, the record ends with the process.
     pub fn new(folder: Option<PathBuf>) -> Self {
         let synced = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
-        Self { folder, synced, unwritten: Mutex::default() }
+        Self { folder, synced, unwritten: Mutex::default(), catching_up: Arc::default() }
     }
 
     /// Moves the rows of the record in the folder `other` into this one. Safe to repeat.
@@ -59,17 +65,22 @@ impl PartsRecord {
         fs::remove_dir_all(other)
     }
 
-    pub(crate) async fn history(&self, share: ShareId, path: &SharePath) -> History {
-        self.histories(share, std::slice::from_ref(path)).await.remove(0)
+    pub(crate) async fn history(&self, share: ShareId, path: &SharePath, need: Need) -> History {
+        self.histories(share, std::slice::from_ref(path), need).await.remove(0)
     }
 
     /// It reads the disk each time, as other processes add to the record too.
-    pub(crate) async fn histories(&self, share: ShareId, paths: &[SharePath]) -> Vec<History> {
+    pub(crate) async fn histories(
+        &self,
+        share: ShareId,
+        paths: &[SharePath],
+        need: Need,
+    ) -> Vec<History> {
         let keys = Vec::from_iter(paths.iter().map(|path| keys(share, path)));
         let mut stored = Some(HashMap::new());
         if let Some(top) = self.folder.clone() {
             let keys = keys.clone();
-            stored = DISK.run(move || Ok(read_rows(&top, &keys))).await.ok();
+            stored = READS.run_as(need, move || Ok(read_rows(&top, &keys))).await.ok();
         }
         let unwritten = self.unwritten.lock();
         let history = |[own, _]: &[Field; 2]| {
@@ -87,6 +98,7 @@ impl PartsRecord {
         &self,
         share: ShareId,
         all: impl IntoIterator<Item = (&SharePath, Sent)>,
+        need: Need,
     ) -> io::Result<()> {
         let Some(top) = self.folder.clone() else {
             all.into_iter().for_each(|(path, sent)| self.remember(share, path, sent));
@@ -99,17 +111,33 @@ impl PartsRecord {
             }
         }
         let files = stream::iter(by_file).map(Ok);
-        files.try_for_each_concurrent(SYNCS_AT_ONCE, |(file, rows)| self.add(file, rows)).await?;
+        files
+            .try_for_each_concurrent(SYNCS_AT_ONCE, |(file, rows)| self.add(file, rows, need))
+            .await?;
         // The disk works, so it can take what it has refused.
-        while let Some((key, sent)) = self.any_unwritten()
-            && self.add(file_for(&top, key), vec![encode(key, sent)]).await.is_ok()
+        self.catch_up(Need::Optional).await;
+        Ok(())
+    }
+
+    /// Has the disk take what is remembered as soon as it answers, even if no request follows.
+    pub(crate) fn catch_up_later(self: &Arc<Self>) {
+        let Ok(turn) = self.catching_up.clone().try_lock_owned() else { return };
+        let record = self.clone();
+        tokio::spawn(async move {
+            record.catch_up(Need::Required).await;
+            drop(turn);
+        });
+    }
+
+    async fn catch_up(&self, need: Need) {
+        while let Some((top, (key, sent))) = self.folder.as_ref().zip(self.any_unwritten())
+            && self.add(file_for(top, key), vec![encode(key, sent)], need).await.is_ok()
         {
             let mut unwritten = self.unwritten.lock();
             if unwritten.get_mut(&key).is_some_and(|all| all.remove(&sent) && all.is_empty()) {
                 unwritten.remove(&key);
             }
         }
-        Ok(())
     }
 
     /// Keeps `sent` in memory until a write succeeds.
@@ -122,13 +150,13 @@ impl PartsRecord {
     }
 
     /// Syncs also if the file has the `rows`, as the process that wrote them may have yet to.
-    async fn add(&self, file: PathBuf, rows: Vec<Row>) -> io::Result<()> {
+    async fn add(&self, file: PathBuf, rows: Vec<Row>, need: Need) -> io::Result<()> {
         let write = move || {
             let mut lacking = BTreeSet::from_iter(rows.iter().map(|row| row.as_flattened()));
             read(&file)?.rchunks(size_of::<Row>()).for_each(|stored| _ = lacking.remove(stored));
             append(&file, &Vec::from_iter(lacking).concat()).map(|()| rows)
         };
-        let rows = DISK.run(write).await?;
+        let rows = WRITES.run_as(need, write).await?;
         rows.into_iter().for_each(|row| _ = self.synced.lock().put(row, ()));
         Ok(())
     }

@@ -12,6 +12,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use countdown_client::{Entry, FileEntry};
+use countdown_host::Need;
 use countdown_model::{Refusal, ShareId, SharePath};
 use hyper::ext::ReasonPhrase;
 use tokio::time::timeout;
@@ -176,16 +177,19 @@ impl Propfind {
         let mut all =
             Vec::from_iter(files.iter().map(|it| Sent { part: Part::Headers, ..Sent::of(*it) }));
         if let Some((record, share)) = &self.record {
-            for (sent, history) in all.iter_mut().zip(record.histories(*share, &paths).await) {
+            for (sent, history) in
+                all.iter_mut().zip(record.histories(*share, &paths, Need::Optional).await)
+            {
                 *sent = history.dated_after_others(*sent);
             }
             let rows = || paths.iter().zip(all.iter().copied());
-            if let Err(error) = record.write(*share, rows()).await {
+            if let Err(error) = record.write(*share, rows(), Need::Optional).await {
                 tracing::warn!(
                     "a listing of `{}` cannot be recorded on the disk: {error}",
                     self.path
                 );
                 rows().for_each(|(path, sent)| record.remember(*share, path, sent));
+                record.catch_up_later();
             }
         }
         let properties = |(file, sent): (FileEntry, Sent)| Properties {

@@ -20,7 +20,7 @@ mod runtime_file;
 mod thread;
 mod turn;
 
-pub use patience::Patience;
+pub use patience::{Need, Patience};
 pub use runtime_file::RuntimeFile;
 pub use thread::OwnThread;
 pub use turn::Turn;

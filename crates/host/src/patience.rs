@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::errands::hanging;
 
@@ -13,6 +13,13 @@ use crate::errands::hanging;
 pub struct Patience {
     limit: Duration,
     overdue: AtomicUsize,
+}
+
+/// Whether a caller can do without a job. A disk that is only busy looks like one that hangs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    Optional,
+    Required,
 }
 
 impl Patience {
@@ -31,26 +38,40 @@ impl Patience {
         &'static self,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        if self.is_stalled() {
-            return Err(hanging());
+        self.run_as(Need::Optional, job).await
+    }
+
+    /// Like [`Self::run`], but a job that is [`Need::Required`] is never given up.
+    pub async fn run_as<T: Send + 'static>(
+        &'static self,
+        need: Need,
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        while self.is_stalled() {
+            match need {
+                Need::Optional => return Err(hanging()),
+                Need::Required => sleep(self.limit / 100).await,
+            }
         }
-        let (sender, result) = tokio::sync::oneshot::channel();
+        let (running, ended) = tokio::sync::oneshot::channel::<()>();
         let (hold, held) = std::sync::mpsc::channel::<Overdue>();
-        spawn_blocking(move || {
-            let done = job();
-            drop(held);
-            sender.send(done)
+        let result = spawn_blocking(move || {
+            let _until_done = (held, running);
+            job()
         });
         // A caller that leaves must not leave its job unwatched, or each would take another thread.
-        let watch = tokio::spawn(async move {
-            let result = timeout(self.limit, result).await;
-            if result.is_err() {
+        let is_overdue = tokio::spawn(async move {
+            let is_overdue = timeout(self.limit, ended).await.is_err();
+            if is_overdue {
                 self.overdue.fetch_add(1, Relaxed);
                 hold.send(Overdue(self)).ok();
             }
-            result.ok()?.ok()
+            is_overdue
         });
-        watch.await.ok().flatten().unwrap_or_else(|| Err(hanging()))
+        if need == Need::Optional && is_overdue.await.unwrap_or(true) {
+            return Err(hanging());
+        }
+        result.await?
     }
 }
 
@@ -65,8 +86,6 @@ impl Drop for Overdue {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
-
     use super::*;
 
     #[tokio::test]
