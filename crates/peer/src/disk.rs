@@ -1,21 +1,52 @@
 //! Answers that have to wait for a disk.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use countdown_content::{Source, Unserved, Wait};
-use countdown_model::CapId;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
+use countdown_model::{CapId, ShareId};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{spawn_blocking, yield_now};
 
 /// One for the file's stored tree, one for its bytes, and one to spare.
 const RETRIES: usize = 3;
+/// The threads that any share may take: half of the runtime's.
+const COMMON_THREADS: usize = 256;
+/// Those that each share has beside them.
+const OWN_THREADS: usize = 8;
+
+/// Shares out the threads that wait for disks, so that a share whose disk hangs leaves some to the others.
+pub struct Threads {
+    common: Arc<Semaphore>,
+    own: Mutex<HashMap<ShareId, Arc<Semaphore>>>,
+}
+
+impl Threads {
+    pub fn new() -> Self {
+        Self { common: Arc::new(Semaphore::new(COMMON_THREADS)), own: Mutex::default() }
+    }
+
+    async fn take(&self, share: ShareId) -> OwnedSemaphorePermit {
+        let new = || Arc::new(Semaphore::new(OWN_THREADS));
+        let own = self.own.lock().entry(share).or_insert_with(new).clone();
+        let taken = tokio::select! {
+            biased;
+            taken = own.acquire_owned() => taken,
+            taken = self.common.clone().acquire_owned() => taken,
+        };
+        taken.expect("neither is ever closed")
+    }
+}
 
 /// Answers an operation whose `first` attempt could not wait, without holding up other reads.
 ///
 /// On a busy peer, bytes that are loading are often there once the other connections have had a
 /// turn. A thread would cost as much as the rest of the read, so it is the last resort.
 pub async fn answer(
+    threads: &Threads,
     source: Arc<dyn Source>,
     cap: CapId,
     terms: &Terms,
@@ -34,7 +65,7 @@ pub async fn answer(
             answered => return answered,
         }
     }
-    let terms = terms.clone();
+    let (_thread, terms) = (threads.take(terms.share).await, terms.clone());
     spawn_blocking(move || attempt(&terms, Wait::Yes)).await.unwrap_or(Err(Unserved::WouldBlock))
 }
 
@@ -79,11 +110,59 @@ mod tests {
     }
 
     async fn read(disk: Arc<Disk>) -> Vec<u8> {
+        read_share(&Threads::new(), 0, disk).await
+    }
+
+    async fn read_share(threads: &Threads, share: ShareId, source: Arc<dyn Source>) -> Vec<u8> {
         let (holder, root, scope) = (Default::default(), Default::default(), Scope::everything());
-        let terms = Terms { holder, share: 0, root, scope, for_mirror: false };
-        answer(disk, CapId([0; 8]), &terms, Operation::Manifest { offset: 0 }, Unserved::Loading)
-            .await
-            .unwrap()
+        let terms = Terms { holder, share, root, scope, for_mirror: false };
+        answer(
+            threads,
+            source,
+            CapId([0; 8]),
+            &terms,
+            Operation::Manifest { offset: 0 },
+            Unserved::Loading,
+        )
+        .await
+        .unwrap()
+    }
+
+    /// Has nothing cached, and hangs while its lock is held for writing.
+    #[derive(Default)]
+    struct ColdDisk(tokio::sync::RwLock<()>);
+
+    impl Source for ColdDisk {
+        fn answer(
+            &self,
+            _: &Terms,
+            _: &Operation,
+            wait: Wait,
+            _: &mut Vec<u8>,
+        ) -> Result<(), Unserved> {
+            if wait == Wait::No {
+                return Err(Unserved::WouldBlock);
+            }
+            drop(self.0.blocking_read());
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn shares_whose_disk_hangs_leave_threads_to_another() {
+        let (threads, hung) = (Arc::new(Threads::new()), Arc::new(ColdDisk::default()));
+        let _hanging = hung.0.write().await;
+        let mut started = Vec::new();
+        for share in (1..=20).cycle().take(2_000) {
+            let (threads, hung) = (threads.clone(), hung.clone());
+            started.push(tokio::spawn(async move { read_share(&threads, share, hung).await }));
+            // Once to try without waiting, and once to take a thread.
+            yield_now().await;
+            yield_now().await;
+        }
+        let sound = read_share(&threads, 0, Arc::new(ColdDisk::default()));
+        tokio::time::timeout(std::time::Duration::from_secs(60), sound).await.unwrap();
+        assert!(!started.iter().any(|read| read.is_finished()));
     }
 
     #[tokio::test]
