@@ -16,7 +16,7 @@ A farm's homes are often on a NAS. With a reader's home behind a stopped `bindfs
 | The gateway's record of parts | At each GET, with no limit | Plain ranges are refused |
 | An on-demand mirror's own library | At each failed fetch, such as a folder's. The reader was told for 60 s that the fetch went on | The reader turns to a full copy |
 
-The last column gave the rule: **a disk that hangs counts as one that fails.** No caller needed a new way out.
+The last column gave the rule: **a disk that hangs counts as one that fails.** No caller needed a new way out. [A tester](testing-homes-that-stall.md) then took the rule back for bare ranges, for the disk's free space and for the mount's first records.
 
 ## Options
 

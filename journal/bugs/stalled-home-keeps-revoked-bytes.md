@@ -24,4 +24,4 @@ The link to the grantors, the caches and the mount's dates all used the home on 
 
 ## Cost
 
-A disk that stalls for over 5 s makes a gateway refuse plain ranges, which used to wait. Blocks and listings in its caches are paid for again.
+If the disk stalls for over 5 s, blocks and listings in its caches are [paid for again](long-stall-uses-up-a-count.md).

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use countdown_host::Patience;
-use countdown_host::errands::KeptFile;
+use countdown_host::errands::{Errands, KeptFile};
 use parking_lot::Mutex;
 
 use crate::BLOCK_BYTES;
@@ -33,6 +33,9 @@ pub(crate) struct Spill<K> {
     file: Arc<KeptFile>,
     slots: Lru<K, Arc<Slot>>,
     most_slots: usize,
+    /// The disk's free bytes, as it last said.
+    free: u64,
+    errands: &'static Errands,
 }
 
 pub(crate) struct Slot {
@@ -53,7 +56,8 @@ impl<K: Hash + Eq + Clone> Spill<K> {
     pub fn create(folder: &Path, most_bytes: u64) -> io::Result<Self> {
         countdown_host::files::private_folder(folder)?;
         let file = Arc::new(KeptFile::new(tempfile::tempfile_in(folder)?, &ERRANDS));
-        Ok(Self { file, slots: lru(), most_slots: (most_bytes / BLOCK_BYTES) as usize })
+        let (most_slots, free) = ((most_bytes / BLOCK_BYTES) as usize, free_bytes(&file));
+        Ok(Self { file, slots: lru(), most_slots, free, errands: &ERRANDS })
     }
 
     pub fn get(&mut self, key: &K) -> Option<Arc<Slot>> {
@@ -72,8 +76,8 @@ impl<K: Hash + Eq + Clone> Spill<K> {
             return None;
         }
         let end = self.slots.len() as u64 * BLOCK_BYTES;
-        let offset = match self.slots.peek(&key) {
-            Some(slot) => slot.offset,
+        let offset = match self.slots.peek(&key).map(|slot| slot.offset) {
+            Some(offset) => offset,
             None if self.slots.len() < self.most_slots && self.has_room(end) => end,
             None => {
                 let oldest = self.slots.iter().rev().find(|(key, _)| !must_stay(key))?.0.clone();
@@ -86,11 +90,16 @@ impl<K: Hash + Eq + Clone> Spill<K> {
         Some(slot)
     }
 
-    fn has_room(&self, size: u64) -> bool {
+    /// A disk that is late with its answer is not taken for full, as each block would cost a unit.
+    fn has_room(&mut self, size: u64) -> bool {
         let file = self.file.clone();
-        let disk = ERRANDS.ask(move || Ok(rustix::fs::fstatvfs(&**file)?));
-        disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize >= 2 * size + SPARE_BYTES)
+        self.free = self.errands.ask(move || Ok(free_bytes(&file))).unwrap_or(self.free);
+        self.free >= 2 * size + SPARE_BYTES
     }
+}
+
+fn free_bytes(file: &KeptFile) -> u64 {
+    rustix::fs::fstatvfs(&**file).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
 }
 
 impl Slot {
@@ -156,6 +165,17 @@ mod tests {
         assert_eq!(slot.clone().read(5..7).await.unwrap()[..], [key; 2]);
         slot.clone().write().await;
         slot
+    }
+
+    #[test]
+    fn a_disk_that_is_late_to_tell_its_room_still_gets_blocks() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut spill = Spill::create(folder.path(), 2 * BLOCK_BYTES).unwrap();
+        static HELD_UP: Errands = Errands::new();
+        spill.errands = &HELD_UP;
+        let (_resume, late) = std::sync::mpsc::channel::<()>();
+        HELD_UP.post(move || _ = late.recv());
+        assert!(spill.admit(1, vec![1; 9].into(), |_| false).is_some());
     }
 
     #[tokio::test]
