@@ -14,14 +14,9 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
-- [A delegation of frames reads inside a folder that is named like a frame](delegated-frames-read-a-folder.md)
-- [A following grant of frames covers a folder that later takes a frame's name](following-frames-cover-a-later-folder.md)
-- [A holder is refused the very range of frames that it was granted](granted-range-is-refused-to-its-holder.md)
+- [`revoke --path` of a deleted link spares a following grant of its last target](deleted-links-target-is-spared.md)
 - [A removal that failed can undo another device's later addition](late-removal-undoes-anothers-addition.md)
-- [`Client::grant` grants files that no peer holds](library-grants-lost-files.md)
-- [A publisher that has left a share can be charged for twice its quota](publisher-charged-twice-its-quota.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
-- [`revoke --path` of a link spares a grant whose version has no mirror for the moment](returning-mirror-serves-a-links-target.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
 
@@ -29,30 +24,14 @@ Those are model-labelled.
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
 
-### Grantors
-
-- [An old copy of a sole voter undoes a revocation in a group of three](old-sole-voter-undoes-a-revocation.md)
-
 ### Backups and restores
 
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
-- [After a restore from a backup of release 0.6, a mirror keeps an unshared copy](backup-of-0-6-forgets-a-waiting-unshare.md)
-- [A store's record of its home comes back if it is deleted before the mirror starts](deleted-home-record-comes-back.md)
-- [After a restore and another folder's `share`, a job's later frame is refused](later-frame-is-refused.md)
 - [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
-- [After a restore, a job passes over later work that no serving peer has](path-passes-over-unmirrored-work.md)
-- [A rehearsal in the home that a move left behind prunes the real store](rehearsal-in-a-former-home-prunes-the-store.md)
-- [A store that a rehearsal made is in the real mirror's way](rehearsals-store-refuses-the-real-mirror.md)
-- [After a restore by release 0.6 and an upgrade, the only owner's later folder is refused](restore-by-0-6-refuses-a-later-folder.md)
-- [After a real restore, a dismissed mirror is refused its own linked store](restore-refuses-a-dismissed-mirrors-store.md)
 
 ### Publishing and excludes
 
-- [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
-- [A job's deleted copies stay in the share, with exit 0](deleted-copies-stay-with-exit-0.md)
-- [An old draft undoes a fix that release 0.6 fetched](draft-undoes-a-fix-that-0-6-fetched.md)
 - [A moved folder of release 0.6 cannot undo its own deletion](moved-folder-of-0-6-cannot-undo.md)
-- [A job cannot replace the folder that has most of its files with a link](next-task-cannot-link-its-folder.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
 - [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A build that makes its directory again is refused](remade-directory-is-refused.md)
@@ -69,9 +48,7 @@ Those are model-labelled.
 
 ### Full mirrors
 
-- [`cp -a` of a mirror's tree makes equal files one](copy-of-a-mirrors-tree-joins-files.md)
 - [A removal dismisses the only copy of a whole folder that was deleted](leaver-takes-the-only-mirror.md)
-- [`mirror add` succeeds on a peer that has adopted the shared folder itself](mirror-add-counts-an-adopted-original.md)
 - [A mirror that release 0.6 narrowed does not get its earlier versions back](narrowing-by-0-6-hides-earlier-versions.md)
 - [A mirror's last copy cannot be granted after a prune by release 0.6](prune-of-0-6-hides-the-last-copy.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
@@ -86,7 +63,6 @@ Those are model-labelled.
 
 - [A prune cannot drop only some versions of an inherited store](inherited-versions-fail-a-prune.md)
 - [A prompt `prune` refuses a pinned reader's unchanged files](prompt-prune-refuses-unchanged-files.md)
-- [`unshare` cannot tell a true copy on sshfs from a view of a mirror](unshare-refuses-a-copy-on-sshfs.md)
 
 ### Serving peers
 
@@ -102,16 +78,11 @@ Those are model-labelled.
 
 ### Downloads
 
-- [After a restore, `get --delete --adopt` leaves a withdrawn file that release 0.6 fetched](adopt-after-a-restore-leaves-a-file.md)
-- [Cut frames in `--path` stop the update of the rest](cut-frames-stop-an-update.md)
-- [The first update of a copy by release 0.6 undoes a `chmod -x`](first-update-undoes-a-chmod.md)
 - [`--passes 1` runs out if a job runs `get` once for each file](get-for-each-file-runs-out.md)
 - [On FAT or FUSE, `get` takes a user's true copy for its own](get-takes-a-true-copy-on-fat.md)
-- [Root's `get` makes a replaced file root's](roots-get-takes-a-users-file.md)
 
 ### The mount, and `run`
 
-- [`unmount --check` passes a job that went by an old listing and skipped its last frame](check-misses-a-skipped-last-frame.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
 - [A job that changes to another user cannot write its output](job-of-another-user-cannot-write.md)
@@ -123,21 +94,16 @@ Those are model-labelled.
 
 - [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
-- [rclone's mount cuts a file that has grown since its listing](rclone-mount-cuts-a-small-file.md)
+- [rclone is refused a large file that has changed, unless it uses one stream](rclone-cannot-split-a-changed-file.md)
+- [`rclone sync --checksum` keeps an old frame, and says nothing](rclone-checksum-keeps-a-retake.md)
 - [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
 
 ### Python
 
-- [A failed transaction drops what another task wrote by URL](cached-transaction-drops-anothers-file.md)
 - [DuckDB's threads mix their reads of a file in an archive](duckdb-mixes-reads-in-an-archive.md)
-- [A failed transaction delivers the files of its slower tasks](failed-transaction-delivers-late-tasks.md)
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
-- [A Python lender's loan stays live if its machine is lost](lost-lender-keeps-its-loan.md)
-- [A transaction that another thread has replaced delivers what it rolls back](overtaken-rollback-delivers.md)
-- [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
-- [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
-- [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
+- [A Python lender's loan stays live if its home is lost](lost-lender-keeps-its-loan.md)
 
 ### Writes
 
@@ -150,10 +116,7 @@ Those are model-labelled.
 
 ### Teams and links
 
-- [After a portal's kill, a `delivered` row can count bytes that never left](killed-portal-counts-unsent-bytes.md)
 - [Many paused viewers hold up a link's other listings](paused-viewers-hold-many-listings.md)
-- [`rclone copy` exits 0 without the files whose HEAD got no answer](rclone-skips-files-of-a-stopped-portal.md)
-- [`rclone copy` exits 0 without the files that a link refused](rclone-skips-refused-files.md)
 - [A readmitted device's running gateways and mounts stay revoked](readmitted-gateway-stays-revoked.md)
 
 ## Limits
@@ -185,6 +148,7 @@ Those are model-labelled.
 - [The trail of a capability stops at its renewal](audit-stops-at-renewal.md)
 - [An owner ends with whoever added it first](confirmed-owner-ends-with-leaver.md)
 - [A shot that is cut stops `delegate --passes`](cut-shot-stops-delegation.md)
+- [A delegation of frames reads inside a folder that is named like a frame](delegated-frames-read-a-folder.md)
 - [Two delegations to many holders undid each other again and again](delegations-undo-each-other.md)
 - [A revocation of a deleted shot fails for good beside a partial mirror](deleted-shot-fails-a-revocation.md)
 - [The mirrors of a former administrator stopped copying](demotion-stops-mirrors.md)
@@ -196,6 +160,7 @@ Those are model-labelled.
 - [`remove` dismissed the only copy, if the leaver had made that mirror an owner](ended-owner-takes-only-copy.md)
 - [A failed loan is never revoked](failed-loan-is-never-revoked.md)
 - [A failed renewal takes effect, and nobody learns the new id](failed-renewal-takes-effect.md)
+- [A following grant of frames covers a folder that later takes a frame's name](following-frames-cover-a-later-folder.md)
 - [A former owner keeps its access through its team](former-owner-keeps-access-through-its-team.md)
 - [A former owner keeps its top-up of its own capability](former-owner-keeps-own-top-up.md)
 - [A former owner of release 0.6 kept its team's access](former-owner-of-0-6-keeps-team-access.md)
@@ -205,6 +170,7 @@ Those are model-labelled.
 - [`revoke --path` of frames behind a link works only on the publisher](frames-behind-a-link-stay-granted.md)
 - [A full quota of capabilities stopped all of a publisher's mirrors](full-quota-stops-mirrors.md)
 - [A full quota stops a revocation by a link](full-quota-stops-revocation-by-link.md)
+- [A holder is refused the very range of frames that it was granted](granted-range-is-refused-to-its-holder.md)
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
 - [Transferred shares counted against a quota that nobody could raise](heir-cannot-raise-quota.md)
 - [Taking back a top-up revoked a job that had used none of it](idle-top-up-revokes-job.md)
@@ -216,6 +182,7 @@ Those are model-labelled.
 - [A large `leave` stops the group](leave-stops-the-group.md)
 - [The pinned grants of an owner that ended with a leaver stayed](leavers-owner-leaves-pinned-grants.md)
 - [Delegations under a share that its publisher has left fill its quota](left-share-still-fills-a-quota.md)
+- [`Client::grant` grants files that no peer holds](library-grants-lost-files.md)
 - [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
 - [A manager's removal is judged by an incomplete list](managers-removal-is-misjudged.md)
 - [A manager's wait ends while units are out](managers-wait-is-untrue.md)
@@ -231,7 +198,9 @@ Those are model-labelled.
 - [Ending an ownership took time in the square of its mirrors](owners-remove-is-quadratic.md)
 - [`owners --remove` left out a grant, a mirror and outstanding units](owners-remove-tells-too-little.md)
 - [Parallel gateway reads cost extra](parallel-gateway-reads-cost-extra.md)
+- [`--passes` gave up to twice the reads on another owner](passes-double-on-another-owner.md)
 - [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
+- [A publisher that has left a share can be charged for twice its quota](publisher-charged-twice-its-quota.md)
 - [A former owner read new versions through a grant that it had made](r12-former-owner-follows.md)
 - [A renewal carried a grant past a revocation by path](r40-renewal-escapes-revocation.md)
 - [`grant` passed a link that `get` fails on](r42-grant-misses-outside-link.md)
@@ -249,6 +218,7 @@ Those are model-labelled.
 - [A co-owner that had repeated `mirror add` took the mirror with it](repeated-mirror-add-ends-mirror.md)
 - [`tree` and `audit` outgrew memory](reports-outgrow-memory.md)
 - [An owner that resigns is told that its write grant stays](resigning-owner-is-told-a-write-grant-stays.md)
+- [`revoke --path` of a link spares a grant whose version has no mirror for the moment](returning-mirror-serves-a-links-target.md)
 - [After a revert, a listed version could not be granted by its number](reverted-version-not-granted.md)
 - [`revoke --path` missed a link's earlier target in three cases](revocation-misses-a-links-earlier-target.md)
 - [`revoke --path` exits 0, but skips a version whose peer is shut down](revocation-skips-a-stopped-peers-version.md)
@@ -280,6 +250,7 @@ Those are model-labelled.
 - [Unconfirmed loan is called live](unconfirmed-loan-is-called-live.md)
 - [`revoke --path` skips a link that is named after a path that no peer holds](unheld-path-hides-a-later-link.md)
 - [`revoke --path` of a link that no peer holds leaves its target's grant](unmirrored-link-keeps-its-target.md)
+- [A top-up of release 0.6 whose row has left the trail outlasts its owner](unrecorded-top-up-outlasts-its-owner.md)
 - [A top-up that was used is called taken back](used-top-up-is-called-taken-back.md)
 - [Wait blames a healthy source](wait-blames-a-healthy-source.md)
 - [A wait on a new id misses the window of the old one](wait-misses-the-window-before-a-renewal.md)
@@ -354,6 +325,7 @@ Those are model-labelled.
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
 - [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
 - [An old copy of a sole voter joined the group with entries of its own](old-sole-voter-joins-with-its-own-entries.md)
+- [An old copy of a sole voter undoes a revocation in a group of three](old-sole-voter-undoes-a-revocation.md)
 - [One delegation stopped the group](one-delegation-stops-the-group.md)
 - [One grant for copying stopped the group](one-mirror-grant-stops-the-group.md)
 - [A peer's start stopped the group](peer-start-stops-the-group.md)
@@ -376,6 +348,8 @@ Those are model-labelled.
 
 - [After a restore and a prune, `--allow-revert` deletes files that the folder never had](allow-revert-deletes-unseen-after-restore.md)
 - [`grantor backup` hung on a grantor that froze after it was reached](backup-hangs-on-paused-grantor.md)
+- [After a restore from a backup of release 0.6, a mirror keeps an unshared copy](backup-of-0-6-forgets-a-waiting-unshare.md)
+- [A store's record of its home comes back if it is deleted before the mirror starts](deleted-home-record-comes-back.md)
 - [The first `share` after a restore deletes files with no word](first-share-after-restore-names-no-deletion.md)
 - [Going back to 0.5 lost a mirror's earlier versions](going-back-loses-earlier-versions.md)
 - [Going back to an earlier release publishes excluded files](going-back-publishes-excluded-files.md)
@@ -383,15 +357,18 @@ Those are model-labelled.
 - [After a restore, a job takes back a confirmed edit while the mirror has yet to start](job-passes-over-a-stopped-mirrors-work.md)
 - [After a restore, a job takes back another owner's later edit](job-passes-over-an-owners-later-work.md)
 - [What a rehearsal's killed `get` wrote was published in the real group](killed-get-of-a-rehearsal-is-published.md)
+- [After a restore and another folder's `share`, a job's later frame is refused](later-frame-is-refused.md)
 - [A share that is later than the backup forgets another owner's exclude](later-share-forgets-an-exclude.md)
 - [After an upgrade and a restore, an owner's later work is called outdated](later-work-of-0-5-is-called-behind.md)
 - [After a restore, a folder's old version numbers bring back a withdrawn file](lost-numbers-return-a-withdrawn-file.md)
 - [After a restore, nothing named a later mirror that had later work](mirror-list-misses-later-work.md)
 - [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
 - [After a restore, a job passed over another owner's still later work](path-passes-over-still-later-work.md)
+- [After a restore, a job passes over later work that no serving peer has](path-passes-over-unmirrored-work.md)
 - [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
 - [`mirror list` forgets later work once its mirror publishes](publishers-later-work-is-not-listed.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
+- [A rehearsal in the home that a move left behind prunes the real store](rehearsal-in-a-former-home-prunes-the-store.md)
 - [A rehearsal's `prune` deletes the real store of a home that was moved](rehearsal-prunes-a-moved-homes-store.md)
 - [A rehearsal prunes a linked store from another machine, or right after an upgrade](rehearsal-prunes-a-store-with-no-known-home.md)
 - [A rehearsal's `prune` deletes the replaced files that release 0.6 kept](rehearsal-prunes-files-of-0-6.md)
@@ -400,7 +377,9 @@ Those are model-labelled.
 - [A folder that was last shared in a rehearsal is refused after a real restore](rehearsal-spoils-the-real-restore.md)
 - [A rehearsed restore makes the real group refuse the folder's edits](rehearsal-stops-the-real-share.md)
 - [What a rehearsal's `get --delete` removes is then deleted from the real share](rehearsals-get-deletes-real-work.md)
+- [A store that a rehearsal made is in the real mirror's way](rehearsals-store-refuses-the-real-mirror.md)
 - [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
+- [After a restore by release 0.6 and an upgrade, the only owner's later folder is refused](restore-by-0-6-refuses-a-later-folder.md)
 - [After a restore, an on-demand mirror gave a lost share's bytes to whoever took its number](restore-cache-exposes.md)
 - [After a restore, `serve` published a version of which it had only a part](restore-confirms-version-it-lacks.md)
 - [The first `--path` after a restore deletes a file that was put back](restore-deletes-a-file-that-was-put-back.md)
@@ -427,6 +406,7 @@ Those are model-labelled.
 - [After a restore, `prune --keep 16` deleted the versions between the backup and the newest](restore-prunes-middle-versions.md)
 - [After a restore, `prune` deleted a co-owner's only copy of later work](restore-publisher-prunes-later-work.md)
 - [After a restore, `serve` published a version that had been refused](restore-publishes-refused-version.md)
+- [After a real restore, a dismissed mirror is refused its own linked store](restore-refuses-a-dismissed-mirrors-store.md)
 - [After a restore, an owner was refused the deletion of its own file](restore-refuses-own-deletion.md)
 - [After a restore, a touched file made its version seem lost](restore-refuses-touched-version.md)
 - [After a restore, a relay stayed in the old group and looked well](restore-relay.md)
@@ -481,11 +461,14 @@ Those are model-labelled.
 
 ### Publishing and excludes
 
+- [A refusal's advice exposes another client's folder](advice-exposes-another-clients-folder.md)
 - [`--allow-exposure` does nothing after a `--path` run](allow-exposure-does-nothing.md)
 - [Backup without record deletes work](backup-without-record-deletes-work.md)
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
+- [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
+- [A job's deleted copies stay in the share, with exit 0](deleted-copies-stay-with-exit-0.md)
 - [A deleted duplicate makes a job's folder pass for emptied](deleted-duplicate-passes-for-an-emptying.md)
 - [On FUSE, a deleted file was published under a hidden name](deleted-file-is-published-as-hidden.md)
 - [A job's deleted file stays readable if its name has a digit](deleted-file-with-a-digit-stays.md)
@@ -494,6 +477,7 @@ Those are model-labelled.
 - [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
 - [A disk that only `get` or `receive` had seen was not missed](disks-that-only-get-or-receive-saw.md)
 - [One folder's disks were forgotten by, or held against, another folder](disks-were-listed-by-share.md)
+- [An old draft undoes a fix that release 0.6 fetched](draft-undoes-a-fix-that-0-6-fetched.md)
 - [An edit that keeps a file's date is taken for an old draft](edit-that-keeps-its-date-is-refused.md)
 - [A count of files deletes frames, or keeps some that nobody holds](emptied-by-a-guess.md)
 - [A task that rendered nothing deletes the last task's frames](emptied-job-deletes-frames.md)
@@ -508,6 +492,7 @@ Those are model-labelled.
 - [`--exclude` was dropped in silence if an exception had undone it](exclude-again-ignored.md)
 - [`--exclude ./bids/` left nothing out, in silence](exclude-that-cannot-match.md)
 - [`--exclude /latest/bids` left nothing out, as `latest` was a link](exclude-through-link-exposes.md)
+- [A file that is fetched back from an earlier version is not published](fetched-back-file-is-not-published.md)
 - [A fetched copy's old deletion undoes a file's return](fetched-copy-deletes-again.md)
 - [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
 - [Clearing fetched frames deletes them from the share](fetched-frames-go-with-the-task.md)
@@ -541,6 +526,7 @@ Those are model-labelled.
 - [A folder on a new disk served only the path that it had shared](moved-folder-serves-a-part.md)
 - [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
 - [Another owner's `touch` makes a `chmod` a conflict](new-time-refuses-a-chmod.md)
+- [A job cannot replace the folder that has most of its files with a link](next-task-cannot-link-its-folder.md)
 - [Frames in numbered folders are deleted by the next task](numbered-folders-go-with-the-task.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
@@ -658,6 +644,7 @@ Those are model-labelled.
 - [A mirror that completed one version refused the next](busy-mirror-fails-a-share.md)
 - [A busy mirror never copied a granted version, and none claimed one that it had copied late](busy-mirror-skips-granted-version.md)
 - [Frames that a small home has confirmed cannot be granted once their job has left](confirmed-frames-cannot-be-granted.md)
+- [`cp -a` of a mirror's tree makes equal files one](copy-of-a-mirrors-tree-joins-files.md)
 - [Mirrors that all lacked a file kept each other waiting](copying-mirrors-ask-each-other.md)
 - [A `prune` that could not finish stopped a mirror from copying](damaged-old-record-stops-mirror.md)
 - [A start without its disk cost a mirror a version](disk-away-forgets-version.md)
@@ -674,12 +661,14 @@ Those are model-labelled.
 - [A full disk left a mirror's tree as a mix of two versions](full-disk-mixes-tree.md)
 - [A mirror on a FUSE disk took deleted files for its copy](fuse-store-reuses-deleted-files.md)
 - [Going back to release 0.4 deleted a mirror's kept files](going-back-loses-files.md)
+- [A mirror whose disk hangs fails every `get`](hung-mirror-fails-every-get.md)
 - [The last whole version never counted again](last-whole-version-never-counts-again.md)
 - [`mirror allow --bytes` blocked a copy that fitted](limit-blocks-resume.md)
 - [`mirror allow --bytes` did not count the library's records](limit-omits-records.md)
 - [Limit refuses sparse file](limit-refuses-sparse-file.md)
 - [One long path left a tree stale, and then stopped the mirror](long-path-stops-mirror.md)
 - [One lost file keeps a mirror's tree at an earlier version](lost-frame-stops-the-tree.md)
+- [`mirror add` succeeds on a peer that has adopted the shared folder itself](mirror-add-counts-an-adopted-original.md)
 - [A mirror that started once without its disk never found its files again](mirror-forgets-its-files.md)
 - [A mirror gave up on a version just as its only source started](mirror-gives-up-as-its-source-starts.md)
 - [A mirror gave up on a version whose source had been stopped cleanly](mirror-gives-up-when-source-was-stopped.md)
@@ -718,6 +707,7 @@ Those are model-labelled.
 - [Replacement cannot share beside partial mirrors](replacement-cannot-share-beside-partial-mirrors.md)
 - [After a restore, `mirror deny --everyone` denied no trusted member](restore-disarms-deny-everyone.md)
 - [After a restore, a peer accepted an owner that it had denied](restore-undoes-a-denial.md)
+- [A mirror whose disk is back does not yet count for its earlier versions](returned-disk-counts-no-earlier-version.md)
 - [Rot that was found during a copy was never repaired](rot-during-a-copy-is-forgotten.md)
 - [A rotten copy was confirmed as a new file](rotten-copy-confirms-a-new-file.md)
 - [Rot stayed in a mirror's tree](rotten-twin-stays-in-tree.md)
@@ -816,6 +806,7 @@ Those are model-labelled.
 - [After a large revocation, `unshare` said that live capabilities name the share](unshare-after-large-revocation.md)
 - [`unshare` took the last copy after a mirror had published one folder](unshare-after-path.md)
 - [`unshare` said that a whole folder lacked its files](unshare-blames-whole-folder.md)
+- [`unshare` takes rclone's cache of a gateway for a copy](unshare-counts-a-cache-of-a-gateway.md)
 - [`unshare` counted a view of two stores that were linked](unshare-counts-linked-stores.md)
 - [`unshare` counted on a mirror's own tree](unshare-counts-mirrors-tree.md)
 - [`unshare` took an overlay on a mount of the share for a copy](unshare-counts-overlay-on-own-mount.md)
@@ -826,6 +817,7 @@ Those are model-labelled.
 - [`unshare` deleted a version that was published during its check](unshare-deletes-unchecked-version.md)
 - [`unshare` deleted a dismissed mirror's copy, the only one](unshare-dismissed-copy.md)
 - [`unshare` was refused while the disk of the other copy was busy](unshare-refused-on-a-busy-disk.md)
+- [`unshare` cannot tell a true copy on sshfs from a view of a mirror](unshare-refuses-a-copy-on-sshfs.md)
 - [`unshare` does not count a true copy on some FUSE disks](unshare-refuses-plain-fuse-disk.md)
 - [`unshare` said that an intact folder no longer had its files](unshare-refuses-touched-folder.md)
 - [`unshare` reported a copy freed while its disk was away](unshare-with-store-away.md)
@@ -837,11 +829,13 @@ Those are model-labelled.
 - [Reads that gave up on a hung disk were charged](cancelled-load-is-charged.md)
 - [Cancelled reads filled a connection](cancelled-reads-keep-slots.md)
 - [Strangers that guessed capabilities had members' reads refused](guessing-strangers-stop-reads.md)
+- [`/health` does not answer a probe that closes its sending side](half-closed-probe-gets-no-reply.md)
 - [Closing the terminal of `serve` forfeited 48 units](hang-up-forfeits.md)
 - [`/health` never answered on a peer or relay that started without a majority](health-at-start.md)
 - [A peer's `/health` passed while most grantors' disks hung](healthy-with-hung-disks.md)
 - [Reads behind a held window took 11 s to fail](held-window-outlasts-a-move.md)
 - [One huge folder was loaded again for each read](huge-folder-reloads.md)
+- [A peer that restarts with its grantors serves 3 s late](joint-restart-fails-a-read.md)
 - [A peer whose task had died would have looked healthy](peer-ignores-dead-task.md)
 - [Jobs that were pinned to different versions killed their peer](pinned-versions-kill-peer.md)
 - [A save that was not yet shared was called corrupt](r22-replaced-called-corrupt.md)
@@ -888,10 +882,12 @@ Those are model-labelled.
 ### Downloads
 
 - [Adopting a colleague's copy advised the same command again](adopt-advises-itself.md)
+- [After a restore, `get --delete --adopt` leaves a withdrawn file that release 0.6 fetched](adopt-after-a-restore-leaves-a-file.md)
 - [`get --adopt` kept a withdrawn file in a moved copy](adopt-keeps-a-withdrawn-file.md)
 - [One bad file stopped all hard links](bad-file-stops-links.md)
 - [A folder that caught up published the bytes that another owner had replaced](catching-up-publishes-replaced-bytes.md)
 - [A download that a colleague began lost its mode and time](colleagues-resume-loses-mode-and-time.md)
+- [Cut frames in `--path` stop the update of the rest](cut-frames-stop-an-update.md)
 - [A shot that is cut stops the update of the other shots](cut-shot-stops-an-update.md)
 - [A deep chain of folders overflowed the stack](deep-delete-crashes.md)
 - [`get --delete` deleted before all had arrived](delete-before-arrival.md)
@@ -900,6 +896,7 @@ Those are model-labelled.
 - [With very few descriptors, `get` blames the peers](few-descriptors-blame-peers.md)
 - [`get` panicked when it could start no more threads](few-threads-crash-get.md)
 - [`get --delete --replace` leaves a withdrawn file in the folder that published it](first-folder-never-catches-up.md)
+- [The first update of a copy by release 0.6 undoes a `chmod -x`](first-update-undoes-a-chmod.md)
 - [A full home lost the record in silence](full-home-loses-record.md)
 - [`get --delete` took the only copy of a file that a pinned grant named](get-deletes-granted-version.md)
 - [`get --delete` deleted files that the device served as another share](get-deletes-in-another-share.md)
@@ -941,6 +938,7 @@ Those are model-labelled.
 - [A download that was suspended blamed its peers](resumed-get-blames-peers.md)
 - [A resumed first download undoes the user's `chmod +x`](resumed-get-undoes-a-chmod.md)
 - [Root's `get --delete --replace` keeps a withdrawn file that it wrote itself](roots-get-keeps-a-withdrawn-file.md)
+- [Root's `get` makes a replaced file root's](roots-get-takes-a-users-file.md)
 - [`get --delete` accepted the served folder](served-folder-emptied.md)
 - [`get --delete --adopt` accepted one of the served folders](served-folder-not-refused.md)
 - [One slow mirror held up a download](slow-mirror-holds-get.md)
@@ -964,6 +962,7 @@ Those are model-labelled.
 - [`unmount --check` called a killed mount a usage error](check-after-kill.md)
 - [`unmount --check` failed a job that had waited for a frame](check-fails-job-that-waited.md)
 - [`unmount --check` passed a job whose shot was renamed under it](check-misses-a-renamed-shot.md)
+- [`unmount --check` passes a job that went by an old listing and skipped its last frame](check-misses-a-skipped-last-frame.md)
 - [`unmount --check` passes a mixed job whose frames end in `.j2c`](check-misses-frames-with-digit-in-extension.md)
 - [`unmount --check` missed a take whose length had changed](check-misses-length-of-take.md)
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
@@ -987,6 +986,7 @@ Those are model-labelled.
 - [A `grep` on a background writer's log fails the `run`](log-filter-fails-a-run.md)
 - [`make` missed a late frame if its rule only listed the folder](make-misses-new-frame.md)
 - [`make` missed a frame that was gone and came back](make-misses-returned-frame.md)
+- [With many cached files, reads go on for seconds after a revocation](many-files-outlast-a-revocation.md)
 - [A misled player on a pinned mount gets a frame that another process has just read](misled-player-gets-a-cached-frame.md)
 - [After a restore, a mount serves its cached files for good](mount-keeps-its-cache-after-a-restore.md)
 - [After a restore, a mount serves its cache and passes `unmount --check`](mount-reads-on-after-a-restore.md)
@@ -999,6 +999,7 @@ Those are model-labelled.
 - [An open folder listed as empty after a new version](open-folder-lists-empty.md)
 - [On a mount, only a program named ffmpeg was kept from ending early](other-player-ends-sequence-early.md)
 - [Saves in other shots drain a following mount's count](others-versions-drain-count.md)
+- [One failed look-up takes a job's working folder](outage-detaches-a-jobs-folder.md)
 - [`--passes 2` ran out in one pass over folders of links](passes-2-and-links.md)
 - [`mmap` with `MAP_POPULATE` hung at a refusal](populated-mapping-hangs-at-a-refusal.md)
 - [Prune fails a running job](prune-fails-a-running-job.md)
@@ -1019,6 +1020,7 @@ Those are model-labelled.
 - [`run` delivers a failed leftover's half file if a second leftover runs](second-leftover-hides-a-failed-writer.md)
 - [A second listing hid a mixed job from `unmount --check`](second-listing-hides-a-mixed-job.md)
 - [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
+- [A home that hangs stops a mount's reads, and keeps revoked bytes readable](stalled-home-keeps-revoked-bytes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
 - [Two mounts took one folder](two-mounts-take-one-folder.md)
@@ -1049,6 +1051,7 @@ Those are model-labelled.
 - [A gateway with `--pin` said "try later" once its version was pruned](pinned-gateway-pruned.md)
 - [`rclone copy` exited 0 with nothing, or with a listing in place of a folder](rclone-copies-no-folder.md)
 - [rclone took the start of a longer new file for the whole](rclone-mount-cuts-a-grown-file.md)
+- [rclone's mount cuts a file that has grown since its listing](rclone-mount-cuts-a-small-file.md)
 - [A tool of an unknown name joined two versions at a new gateway](unknown-tool-joins-versions.md)
 
 ### Python
@@ -1062,6 +1065,7 @@ Those are model-labelled.
 - [A compressed file under `simplecache` was never delivered](cached-compressed-write-is-dropped.md)
 - [Under a caching layer, Python's `get` made an untrue copy](cached-get-is-untrue.md)
 - [`open_files` and transactions under `simplecache` crashed](cached-open-files-crashes.md)
+- [A failed transaction drops what another task wrote by URL](cached-transaction-drops-anothers-file.md)
 - [A closed compressed file was never delivered](closed-compressed-file-is-not-delivered.md)
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
 - [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
@@ -1074,6 +1078,7 @@ Those are model-labelled.
 - [`sys.exit(0)` in a transaction dropped its files in silence](exit-zero-drops-a-transaction.md)
 - [`sys.exit(0)` in a block dropped the file in silence](exit-zero-drops-a-written-file.md)
 - [A failed transaction delivers a pyarrow dataset](failed-transaction-delivers-a-dataset.md)
+- [A failed transaction delivers the files of its slower tasks](failed-transaction-delivers-late-tasks.md)
 - [A `finally` after a bare `raise` delivered half a file](finally-after-reraise-delivers-half.md)
 - [Python's `find(withdirs=True)` did not end among folders that link to each other](find-never-ends.md)
 - [A first read hung while forked workers lived](fork-hangs-first-read.md)
@@ -1081,6 +1086,7 @@ Those are model-labelled.
 - [`fsspec.open` dropped `wait` and `if_hash`](fsspec-open-drops-wait.md)
 - [fsspec's `generic` left refused files out of `cat`](generic-cat-omits-refused-files.md)
 - [A file from fsspec's generic filesystem joined versions](generic-filesystem-joins-versions.md)
+- [fsspec's rsync returned without the files that were refused](generic-rsync-skips-refused-files.md)
 - [Generic takes a refusal for absence](generic-takes-a-refusal-for-absence.md)
 - [`glob` left out a file that every version had](glob-misses-renamed.md)
 - [A repeated read of a gzip file skipped bytes](gzip-read-skips-bytes.md)
@@ -1096,6 +1102,7 @@ Those are model-labelled.
 - [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
 - [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
+- [A transaction that another thread has replaced delivers what it rolls back](overtaken-rollback-delivers.md)
 - [A transaction on an object of its own cancels a write by URL](own-object-cancels-anothers-write.md)
 - [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
 - [Pillow took a refusal for the end of a TIFF](pillow-sees-a-short-stack.md)
@@ -1139,6 +1146,7 @@ Those are model-labelled.
 - [A test failed when a renewal cut a gateway's reply short](test-misses-a-reply-cut-by-a-renewal.md)
 - [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 - [A failed transaction dropped another coroutine's file](transaction-cancels-another-coroutine.md)
+- [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
 - [A transaction dropped the files of forked workers](transaction-drops-workers-files.md)
 - [A transaction that is ended from another task or thread delivers nothing](transaction-ended-elsewhere-delivers-nothing.md)
@@ -1146,7 +1154,9 @@ Those are model-labelled.
 - [A transaction cannot tell for whom an older thread works](transaction-misses-an-older-worker.md)
 - [A dropped text file replaced a confirmed one with a part](unclosed-text-file-is-delivered.md)
 - [Python's `walk` lost its version to the reads in its own loop](walk-fails-while-its-loop-reads.md)
+- [A failed transaction delivers what its workers wrote by URL](workers-url-escapes-a-transaction.md)
 - [A class that wraps `fs.transaction` cannot end it](wrapped-transaction-cannot-end.md)
+- [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
 - [zarr 2 read zeros where the count had run out](zarr2-gives-zeros.md)
 - [zarr 2 still read zeros, or no attributes, at a refusal](zarr2-swallows-refusal.md)
 
@@ -1163,6 +1173,7 @@ Those are model-labelled.
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
 - [A delivered file lacked its setgid folder's group](delivery-lacked-its-folders-group.md)
 - [Empty folder is refused beside anothers file](empty-folder-is-refused-beside-anothers-file.md)
+- [A job that delivered nothing succeeded](empty-job-succeeds.md)
 - [A file's executable bit made it another's](executable-bit-disowned-a-file.md)
 - [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
 - [A receiver in `/media` refused the path `media/day1`](folder-named-as-the-top-is-refused.md)
@@ -1185,6 +1196,7 @@ Those are model-labelled.
 - [`put` delivers an empty file for one that states no size](put-delivers-a-proc-file-empty.md)
 - [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
 - [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
+- [`put --replace` undid a colleague's edit](put-replace-undoes-a-colleague.md)
 - [Put wait checks every version](put-wait-checks-every-version.md)
 - [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
 - [A reader's long share fails deliveries](readers-long-share-fails-deliveries.md)
@@ -1195,6 +1207,7 @@ Those are model-labelled.
 - [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
 - [A renamed folder published a revoked writer's retake](renamed-folder-publishes-a-revoked-retake.md)
 - [A renewal of a member's leaf failed its `put`](renewal-failed-a-members-put.md)
+- [A refused `put --replace` advised `put --replace`](replace-advises-replace.md)
 - [Replaced file escapes its folders acl](replaced-file-escapes-its-folders-acl.md)
 - [A replaced file could be read by users whom its folder shut out](replaced-file-left-its-private-folder.md)
 - [A receiver's restart fails `put --wait`](restart-fails-put-wait.md)
@@ -1202,6 +1215,7 @@ Those are model-labelled.
 - [Restore refuses every delivery](restore-refuses-every-delivery.md)
 - [A retake on exFAT or NFS lost the owner's save](retake-on-exfat-loses-a-save.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
+- [A shorter retake kept the old take's tail](shorter-retake-keeps-old-tail.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
@@ -1229,6 +1243,7 @@ Those are model-labelled.
 - [The guide's wget line deleted delivered files](guide-deletes-index-html.md)
 - [The delivery guide's wget lost files, and exited 0](guides-wget-loses-files.md)
 - [A hidden tab played on after a revocation](hidden-tab-plays-after-revocation.md)
+- [After a portal's kill, a `delivered` row can count bytes that never left](killed-portal-counts-unsent-bytes.md)
 - [A download that is cut off and resumed is not recorded](killed-portal-forgets-parts.md)
 - [A killed `team member` took effect after a later removal](late-packet-readmits-a-member.md)
 - [Listed file refuses rclone](listed-file-refuses-rclone.md)
@@ -1237,6 +1252,7 @@ Those are model-labelled.
 - [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
 - [New team shows old teams rows](new-team-shows-old-teams-rows.md)
 - [The page blamed the browser for an outage](page-blames-browser-for-outage.md)
+- [The portal's page hides failures, and shows old facts](page-hides-failures.md)
 - [The page said nothing of a failed download](page-is-silent-on-failed-download.md)
 - [The page kept a notice whose cause had passed](page-keeps-an-old-notice.md)
 - [The page lost its place and its focus](page-loses-place-and-focus.md)
@@ -1245,6 +1261,7 @@ Those are model-labelled.
 - [The page played a ProRes movie as sound alone](page-plays-sound-without-picture.md)
 - [A link's page showed what the link had at its first visit](page-shows-first-allowance.md)
 - [The page gave no sign of waiting](page-shows-no-waiting.md)
+- [`link --passes` gives far too many reads for folders that link to each other](passes-price-refused-routes.md)
 - [Paused viewer holds links pages](paused-viewer-holds-links-pages.md)
 - [Portal drops a joined certificate](portal-drops-a-joined-certificate.md)
 - [The portal's checksums and pages mishandled symbolic links](portal-mishandles-symbolic-links.md)
@@ -1252,6 +1269,8 @@ Those are model-labelled.
 - [A download resumed in another version after the portal restarted](portal-resumes-in-other-version.md)
 - [`rclone copy` of a link exits 0 after 2,000 files of a folder](rclone-copies-one-page.md)
 - [An rclone mount that keeps to a version is refused after another rclone's listing](rclone-in-a-version-is-refused.md)
+- [`rclone copy` exits 0 without the files whose HEAD got no answer](rclone-skips-files-of-a-stopped-portal.md)
+- [`rclone copy` exits 0 without the files that a link refused](rclone-skips-refused-files.md)
 - [A link that runs out makes rclone empty the files that it already has](rclone-stand-in-empties-a-copy.md)
 - [After a top-up, an rclone that sends no HEAD stays refused](rclone-stays-refused-after-a-top-up.md)
 - [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
