@@ -98,7 +98,8 @@ async fn a_group_comes_back_from_a_power_cut_to_all_with_one_disk_old_or_empty()
                 cluster.members[size - 1].drive.restore(image);
             }
             for index in 0..size {
-                cluster.start(index).await;
+                // Nobody can answer for a sole voter.
+                cluster.start_with(index, size == 1).await;
             }
             assert_intact(&cluster, &group, caps).await;
         }
