@@ -31,10 +31,10 @@ def cost(content: str) -> int:
 
 
 def leaks(record: Record) -> Iterator[tuple[dict, int]]:
-    """Each receipt, with the number of files that a flood staged after it."""
+    """Each receipt, with the number of files that a flood staged after it, if it is the first."""
     floods = {it["cap"]: it["after"] for it in record.lines["flood"]}
     for line in record.lines["write_revoke"]:
-        yield line, floods.get(line["cap"], 0)
+        yield line, floods.pop(line["cap"], 0)
 
 
 def confirmed_files_stay(record: Record) -> Iterator[str]:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from pathlib import Path
 from random import Random
-from threading import Event
+from threading import Event, get_ident
 
 from cluster import AGENTS, PATIENCE_S, READERS_IP, Cluster, Node, Stalled, until
 
@@ -207,10 +207,11 @@ class Writers:
     def look_at_disks(self, path: str, are_mirrors_current: bool = False) -> None:
         self.look(RECEIVERS_FOLDER, self.top, path, time.monotonic_ns())
         for mirror in self.mirrors:
-            copy, start = self.cluster.folder / "exported", time.monotonic_ns()
-            shutil.rmtree(copy, ignore_errors=True)
+            copy = self.cluster.folder / f"exported-{get_ident()}"
+            start = time.monotonic_ns()
             mirror.call("mirror", "export", SHARE, copy, *["--path", path] * bool(path))
             self.look(mirror.name, copy, path, start, are_mirrors_current)
+            shutil.rmtree(copy, ignore_errors=True)
 
     def look_at_version(self, path: str) -> bool:
         """Reads the newest version as any holder would."""
