@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import itertools
 import json
 import sys
 from collections import Counter, defaultdict
@@ -46,7 +47,10 @@ class Judge:
             "of" in row and self.by_kind[row["kind"], row["of"]].append(row)
         self.shared = self.all("share_at_end")[0]["files"]
         self.kept = {
-            path: it for row in self.all("folder_at_end") for path, it in row["files"].items()
+            path: it
+            for row in self.all("folder_at_end")
+            for path, it in row["files"].items()
+            if "/.countdown-" not in path
         }
         self.audit = self.all("audit")[-1]["value"]
         self.restores = [e for e in record.of("disk") if e["state"] == "receiver_old_both"]
@@ -148,6 +152,40 @@ class Judge:
             )
             self.need(swapped or not row["lacks"], "wait_means_mirrored", row)
 
+    def check_wholeness(self) -> None:
+        """In each version that was seen, a job's folder is the result of some of its takes, each in full, in their order."""
+        takes = defaultdict(list)
+        for row in self.all("put"):
+            if row["files"] not in takes[row["of"]]:
+                takes[row["of"]].append(row["files"])
+
+        def judge(row: dict, files: dict, paths: dict) -> None:
+            for job in {path.split("/")[1] for path in paths} - {"own"}:
+                found = {k: v for k, v in files.items() if v and k.split("/")[1] == job}
+                results = (
+                    {
+                        k: v
+                        for take in itertools.compress(takes[job], picks)
+                        for k, v in take.items()
+                    }
+                    for picks in itertools.product([0, 1], repeat=len(takes[job]))
+                )
+                self.need(found in results, "all_or_none", row, f"{job} has {str(found)[:300]}")
+
+        version = {}
+        for row in self.all("version"):
+            self.figures["versions_seen"] += 1
+            version |= row["files"]
+            judge(row, version, row["files"])
+        judge(self.all("share_at_end")[0], self.shared, self.shared)
+        # A backup may have been taken amid the renames, and restored under a later version.
+        if not self.restores:
+            judge(self.all("folder_at_end")[0], self.kept, self.kept)
+        for row in self.all("after_end"):
+            self.figures[f"after_end_exit_{row['code']}"] += 1
+            is_there = row["path"] in self.shared or row["path"] in self.kept
+            self.need(row["code"] != 3 or not is_there, "no_commit_after_revocation", row)
+
     def written(self, job):
         """The least that a job's deliveries have cost: each take that was confirmed or is there, and each folder."""
         there = {(path, *it) for path, it in self.kept.items() if path.split("/")[1] == job}
@@ -234,9 +272,8 @@ class Judge:
                         else 0
                     )
                 for row in self.all("names", of=of) if not self.restores else []:
-                    late["writer"] += (
-                        sum(path.startswith(row["path"] + "/") for path in self.kept) - row["count"]
-                    )
+                    named = sum(path.startswith(row["path"] + "/") for path in self.kept)
+                    late["writer"] += max(named, row["at_end"]) - row["count"]
                 kind = of.rstrip("0123456789")
                 self.figures.update(
                     {
@@ -457,7 +494,7 @@ class Judge:
                 )
         for e in self.r.of("died"):
             self.need(False, "no_process_dies", e | {"done": e["t"]})
-        for name in "files_confirmed", "team_units", "link_units", "receipts":
+        for name in "files_confirmed", "versions_seen", "team_units", "link_units", "receipts":
             self.need(self.figures[name], "run_is_whole", {"done": 0}, f"no {name}")
 
 
@@ -488,6 +525,14 @@ def doctor(record, line, rows):
 
         return plant
 
+    def publish_in_two_steps(rows: list[dict]) -> None:
+        """The end is as it should be, but one version has only a part of a take."""
+        put = first(rows, "put", lambda it: sum(size > 0 for size, _ in it["files"].values()) > 1)
+        part = max(put["files"], key=put["files"].get)
+        rows.insert(
+            0, {"kind": "version", "done": put["done"], "files": {part: put["files"][part]}}
+        )
+
     path = next(iter(first(rows[::-1], "put", lambda it: it["code"] == 0)["files"]))
     delivered = lambda rows: next(it for it in first(rows, "audit")["value"] if it["file"])
     planted = [
@@ -495,6 +540,15 @@ def doctor(record, line, rows):
         (
             "only_whole_files",
             lambda rows: first(rows, "share_at_end")["files"].update({path: [1, 1]}),
+        ),
+        ("all_or_none", publish_in_two_steps),
+        (
+            "all_or_none",
+            lambda rows: first(rows, "version")["files"].update({"a/.countdown-staged-f": [1, 1]}),
+        ),
+        (
+            "no_commit_after_revocation",
+            lambda rows: rows.append({"kind": "after_end", "done": 0, "code": 3, "path": path}),
         ),
         ("confirmed_is_published", lambda rows: first(rows, "look").update(code=3)),
         ("wait_means_mirrored", lambda rows: first(rows, "mirrored").update(lacks=["x"])),

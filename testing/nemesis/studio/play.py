@@ -19,7 +19,7 @@ import driver
 from desk import COPIES, PORTAL, RECEIVERS, TILES, Desk, mark, tile
 from living import Living
 from nemesis import BLOWS, NEEDS, PROFILES, Nemesis
-from work import Work
+from work import Work, tree_of
 from workload import Workload
 from world import AGENTS, GRANTORS, HUGE, IP, World, now
 
@@ -148,11 +148,8 @@ class Faults(Nemesis):
 def furnish(w, d, work):
     d.ips.update({agent: IP[agent] for agent in AGENTS})
     (w.data / "tiles/t").mkdir(parents=True)
-    (w.data / "flood").mkdir()
     for name, data in map(tile, range(TILES)):
         (w.data / "tiles" / name).write_bytes(data)
-    for number in range(400):
-        (w.data / f"flood/e{number}").touch()
     d.must("admin", "share", w.data / "tiles", "--name", "tiles")
     for peer in work.tile_peers[1:]:
         d.must("admin", "mirror", "add", "tiles", "--to", peer)
@@ -187,14 +184,6 @@ def furnish(w, d, work):
                 RECEIVERS[part], *work.sharing(part), "--watch", stdout=log, stderr=log
             )
         watch.ended_by_us = False
-
-
-def tree_of(top):
-    return {
-        str(path.relative_to(top)): mark(path.read_bytes())
-        for path in top.glob("[ab]/**/*")
-        if path.is_file() and not path.name.startswith(".countdown-")
-    }
 
 
 def take_stock(w, d, work):
@@ -262,7 +251,7 @@ def run(w, seed, seconds, profile):
         time.sleep(0.5)
         observer = pool.submit(faults.observe, seen)
         w.note("phase", name="storm")
-        kinds = ["job"] * 4 + ["flood", "owner", "team", "team", "link", "link"]
+        kinds = ["job"] * 4 + ["flood", "owner", "team", "team", "link", "link", "review"]
         workers = [pool.submit(work.repeat, kind, n) for n, kind in enumerate(kinds)]
         workers += [
             pool.submit(living.keep_publishing),

@@ -1,17 +1,36 @@
 """What a studio does: jobs that deliver, teams that come and go, and links that are viewed."""
 
+import functools
 import json
+import math
 import os
 import random
+import re
 import shutil
 import threading
 import time
+from pathlib import Path
 
 from blake3 import blake3
 from desk import COPIES, MIB, PORTAL, RECEIVERS, TILES, Browser, mark, tile
-from world import AGENTS, FOLDERS, HUGE, LIVING, LIVING_SIZES, SIZES, now
+from world import AGENTS, FOLDERS, HUGE, LIVING, LIVING_SIZES, SIZES
 
 NAMES = [tile(n)[0] for n in range(TILES)]
+FLOOD = 400
+
+
+@functools.cache
+def mark_of(path: Path, stamp: tuple[int, int]) -> list[int]:
+    return mark(path.read_bytes())
+
+
+def tree_of(top: Path) -> dict[str, list[int]]:
+    """The files of the parts, with hidden ones. Each is read again only once it has changed."""
+    files = {path: path.stat() for path in top.glob("[ab]/**/*") if path.is_file()}
+    return {
+        str(path.relative_to(top)): mark_of(path, (it.st_ino, it.st_ctime_ns))
+        for path, it in files.items()
+    }
 
 
 def beside(target, *args):
@@ -24,6 +43,7 @@ class Work:
     def __init__(self, desk, seed, ambush):
         """`ambush` gives a fault that keeps some peers from hearing of a revocation, or none."""
         self.d, self.w, self.seed, self.ambush = desk, desk.w, seed, ambush
+        self.reviewed: dict[str, list[int]] = {}
 
     def repeat(self, what, number):
         dice = random.Random(f"{self.seed}/{what}/{number}")
@@ -152,6 +172,15 @@ class Work:
                 lacks=[it for it in wanted if it[-60:] not in kept],
             )
 
+    def arrived(self, job: str, path: str) -> set[str]:
+        """The files of a flood that its receiver has, staged or named."""
+        folders = [it for it in (self.folder(path).parent, self.folder(path)) if it.is_dir()]
+        try:
+            names = "/".join(name for folder in folders for name in os.listdir(folder))
+        except FileNotFoundError:  # The folder is going back to a backup.
+            return set()
+        return set(re.findall(rf"{job}_\d+", names))
+
     def flood(self, dice, job):
         """Puts hundreds of empty files, at a unit each, until the count is used up or is revoked. The receiver's folder shows what landed when."""
         path, count = (
@@ -160,27 +189,32 @@ class Work:
         )
         top, cap, writers = self.write_grant(dice, job, path, count)
         if top:
-            names = lambda: len(os.listdir(self.folder(path))) if self.folder(path).exists() else 0
-            files = {f"{path}/{name}": mark(b"") for name in os.listdir(self.w.data / "flood")}
+            local, seen = self.w.data / job, set()
+            local.mkdir()
+            for number in range(FLOOD):
+                (local / f"{job}_{number}").touch()
+            files = {f"{path}/{name}": mark(b"") for name in os.listdir(local)}
             put = beside(
                 lambda: self.d.run(
-                    "put",
-                    writers[0],
-                    "put",
-                    cap,
-                    self.w.data / "flood",
-                    "--path",
-                    path,
-                    of=job,
-                    files=files,
+                    "put", writers[0], "put", cap, local, "--path", path, of=job, files=files
                 )
             )
-            enough = dice.randint(1, 200)
-            while count == HUGE and put.is_alive() and names() < enough:
-                time.sleep(0.005)
+
+            def follow(enough: float) -> int:
+                """Watches until so many files have arrived, or the put has ended."""
+                while True:
+                    is_last = not put.is_alive()
+                    seen.update(self.arrived(job, path))
+                    if is_last or len(seen) >= enough:
+                        return len(seen)
+                    time.sleep(0.005)
+
+            # Once all are staged, the revocation races with the commit.
+            enough = dice.choice([dice.randint(1, 200), dice.randint(1, 200), FLOOD])
             if count == HUGE:
+                follow(enough)
                 with self.ambush(dice, [RECEIVERS[path[0]]]):
-                    self.d.run(
+                    end = self.d.run(
                         "end",
                         "admin",
                         "revoke",
@@ -189,10 +223,26 @@ class Work:
                         of=job,
                         covers=["writer"],
                     )
-                    self.d.note("names", of=job, path=path, sent=now(), count=names())
+                    before, name = follow(0), next(iter(files))
+                    watch = beside(follow, math.inf)
                     time.sleep(0.2)
+                if end["code"] == 0:
+                    self.d.run("after_end", "admin", "cat", self.looker, name, of=job, path=name)
+                watch.join()
+                self.d.note("names", of=job, path=path, count=before, at_end=len(seen))
             put.join()
+            shutil.rmtree(local)
         self.d.over.wait(1.5)
+
+    def review(self, dice: random.Random, name: str) -> None:
+        """Brings a copy up to the newest version, and notes what has changed in it."""
+        copy = self.w.data / "review"
+        if self.d.run("review", "admin", "get", self.looker, copy, "--delete")["code"] == 0:
+            before, self.reviewed = self.reviewed, tree_of(copy)
+            paths = before.keys() | self.reviewed.keys()
+            changed = [it for it in paths if before.get(it) != self.reviewed.get(it)]
+            if changed:
+                self.d.note("version", files={it: self.reviewed.get(it) for it in changed})
 
     def owner(self, dice, name):
         """A receiver's owner shares work of its own from the same folder, and prunes."""
