@@ -115,7 +115,7 @@ impl Prune {
             if let Some(area) = countdown_receiver::areas(client, &context.home)?.remove(name) {
                 // A restored group has its first share from another group.
                 let (group, first) = (client.group().roster().group, client.origin(0).await?);
-                bytes += area.prune(group, first.group != group)?;
+                bytes += area.prune(client, first.group != group).await?;
             }
             let freed = free(context, client, name, cleared.leave()).await?;
             bytes += freed.bytes;

@@ -7,12 +7,15 @@
 //!
 //! They travel with the folder, to its next receiver. Only if its top cannot be written are they in the home.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use countdown_content::{RECORD_FOLDER, RecordDir, folder_identity};
-use countdown_model::{DeviceId, Name};
+use countdown_model::{CapId, DeviceId, Name};
+
+use crate::log::Log;
 
 const RECEIVED: &str = ".received";
 
@@ -57,6 +60,17 @@ impl Area {
         let top_itself = top.canonicalize().unwrap_or_else(|_| top.into());
         let own = Self::in_home(home, top, share, folder_identity(&top_itself));
         Self::all_in(top, share).chain(Some(own).filter(|it| it.dir.is_dir()))
+    }
+
+    /// Those of the other devices that receive the share into the same folder, or did.
+    pub(crate) fn others(&self) -> impl Iterator<Item = Self> {
+        Self::all_in(&self.top, &self.share).filter(|it| it.dir != self.dir)
+    }
+
+    /// The capabilities whose staged files may be committed, by the stored log.
+    pub(crate) fn awaited_caps(&self) -> HashSet<CapId> {
+        let caps = |log: Log| log.notes().steps().map(|it| it.cap).collect();
+        Log::open(&self.dir).map(caps).unwrap_or_default()
     }
 
     /// Makes this area, and the folder in it to which `names` lead.

@@ -43,8 +43,9 @@ pub fn key_of(path: &SharePath, content: Content) -> String {
     blake3::hash(&key).to_hex()[..32].into()
 }
 
-pub fn is_staged_by(name: &str, cap: CapId) -> bool {
-    name.starts_with(STAGED_PREFIX) && name.ends_with(&format!("-{cap}"))
+/// The capability that staged the file with this `name`, if it is a staged one.
+pub fn stager_of(name: &str) -> Option<CapId> {
+    name.strip_prefix(STAGED_PREFIX)?.rsplit_once('-')?.1.parse().ok()
 }
 
 /// A new name for the file that a delivery replaces at `path`.
@@ -54,11 +55,12 @@ pub fn replaced_name(path: &SharePath, group: GroupId, share: &Name) -> String {
     format!("{REPLACED_PREFIX}{}-{seconds}-{random:016x}{}", end_of(path), mark_of(group, share))
 }
 
-/// The files in `top` that deliveries to `share` have replaced. A rehearsal's group, and another share, may
-/// have the same folder.
-pub fn all_replaced(top: &Path, group: GroupId, share: &Name) -> Vec<PathBuf> {
+/// The files in `top` that deliveries to `share` have replaced, and all that are staged. A rehearsal's group, and
+/// another share, may have the same folder.
+pub fn all_replaced_or_staged(top: &Path, group: GroupId, share: &Name) -> Vec<PathBuf> {
     let mark = mark_of(group, share);
-    search(top, |name| name.starts_with(REPLACED_PREFIX) && name.ends_with(&mark))
+    let is_replaced = |name: &str| name.starts_with(REPLACED_PREFIX) && name.ends_with(&mark);
+    search(top, |name| is_replaced(name) || stager_of(name).is_some())
 }
 
 /// The files whose names match, wherever the owner has moved their folders. It follows no link.

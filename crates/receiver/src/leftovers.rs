@@ -46,7 +46,7 @@ impl Leftovers {
         let taken_back = old_notes::settle(store, shared)?;
         let intents = Vec::from_iter(store.log.notes().intents().cloned());
         for intent in intents {
-            let Settled { placed, remaining, fault } = settle(store, &intent, shared)?;
+            let Settled { placed, remaining, fault } = settle(store, &intent, shared, is_lost)?;
             if is_lost {
                 placing::conclude(store, &intent, &placed, remaining)?;
             }

@@ -16,6 +16,7 @@ mod area;
 mod arrivals;
 mod batch;
 mod batches;
+mod cases;
 mod change;
 mod delivery;
 mod disk;

@@ -10,6 +10,7 @@ use countdown_model::writing::{self, DELIVERIES_PER_VERSION};
 use countdown_model::{Refusal, SharePath};
 
 use crate::batch::Batch;
+use crate::cases::{NewNames, ignores_case};
 use crate::change::{Change, Judged};
 use crate::delivery::{Delivery, Ready, Tally, new_folders};
 use crate::disk;
@@ -54,6 +55,7 @@ pub struct Claims {
     above: HashSet<String>,
     /// How each name that is not ASCII is spelled, by its path.
     spellings: HashMap<String, String>,
+    new_names: NewNames,
 }
 
 impl Claims {
@@ -124,6 +126,7 @@ fn plan_one(
     let (sender, mut plan) = (delivery.sender.clone(), Plan::default());
     let paths = delivery.changes.iter().map(|it| (it.path.path().clone(), it.action));
     require_disks(&*sender.owner, &sender.store, paths).map_err(disk::refusal)?;
+    let mut new_names = NewNames::default();
     for change in &mut delivery.changes {
         let path = change.path.path().clone();
         let failed = |error| disk::refusal(sender.with_path(&path, error));
@@ -135,12 +138,27 @@ fn plan_one(
         if claims.meet(&path) && !(is_there && claims.paths.get(&path) == Some(&true)) {
             return Ok(None);
         }
+        let new = judged.spot.missing_above(&path).chain([path.as_str()]);
+        for name in new.filter(|_| judged.verdict == Verdict::Create) {
+            let (own, anothers) = (new_names.twin_of(name), claims.new_names.twin_of(name));
+            if own.or(anothers).is_some()
+                && ignores_case(&judged.spot.folder, sender.writer.cap).map_err(failed)?
+            {
+                let Some(own) = own else { return Ok(None) };
+                let why = format!(
+                    "the receiver's disk takes `{own}` and `{name}` for one name; rename one"
+                );
+                return Err(Refusal::BadInput(why).into());
+            }
+            new_names.add(name);
+        }
         let spelled = claims.respell(judged.spot.spelling_of(&change.path));
         plan.add(change, &judged, spelled).map_err(failed)??;
     }
     for Wanted { path, source, .. } in &plan.wanted {
         claims.add(path.path(), *source == Overlaid::AsItIs);
     }
+    claims.new_names.append(new_names);
     Ok(Some(plan))
 }
 

@@ -147,13 +147,19 @@ impl Publishing {
             Ok(confirm) => (Ok(()), self.place_all(intent.clone(), confirm).await),
             Err(unpublished) => (Err(unpublished), false),
         };
+        let mut lost = Vec::new();
         if let Some(intent) = intent.filter(|_| !is_done) {
             self.in_doubt.insert(batch.id, Vec::new());
             if !published.as_ref().is_err_and(|it| it.refusal.is_undecided()) {
-                self.settle(publisher, intent).await;
+                self.settle(publisher, intent.clone()).await;
+            }
+            if published.is_ok() {
+                let store = self.store.clone();
+                let found = disk::wait_for(move || Ok(settling::lost(&store, &intent))).await;
+                lost = found.unwrap_or_else(|_| vec![SharePath::root()]);
             }
         }
-        let in_doubt = Claims::of(self.paths_in_doubt());
+        let in_doubt = Claims::of([self.paths_in_doubt(), lost].concat());
         let mut unsettled = Vec::from_iter(
             group.extract_if(.., |it| it.ready.delivery.paths().any(|it| in_doubt.meet(it))),
         );
@@ -257,7 +263,7 @@ impl Publishing {
         let newest = shared.clone();
         let Settled { placed, remaining, fault } = disk::wait_for(move || {
             require_disks(&*owner, &store, paths)?;
-            settling::settle(&store, &own, Some(&newest))
+            settling::settle(&store, &own, Some(&newest), true)
         })
         .await?;
         let outcome = fault.map_or(Ok(()), |it| Err(disk::refusal(it)));

@@ -34,17 +34,29 @@ enum Stage {
 /// `shared` is what the newest version has at the intent's paths, if that is known. It is safe to repeat.
 ///
 /// A file that has its name proves the commit, and the others then follow, whatever has become of the share.
-pub fn settle(store: &Store, intent: &Intent, shared: Option<&Hashes>) -> io::Result<Settled> {
+/// So if the share has only some of the steps, which an owner may have published, the log must drop the others
+/// first. Only a caller that `owns_log` can see to that, and any other leaves the folder behind.
+pub fn settle(
+    store: &Store,
+    intent: &Intent,
+    shared: Option<&Hashes>,
+    owns_log: bool,
+) -> io::Result<Settled> {
     let mut steps = intent.steps.clone();
     let stages = find_files(store, &mut steps);
     let has_begun = stages.iter().any(|it| matches!(it, Ok(Stage::Placed)));
     let is_shared = |step: &Step| shared.is_some_and(|it| is_in(it, store, intent, step));
     let is_committed = steps.iter().any(|it| it.is_news && is_shared(it));
+    let is_due = |step: &Step| has_begun || (is_committed && is_shared(step));
     let mut settled = Settled::default();
-    for (mut step, stage) in steps.into_iter().zip(stages) {
-        if !(has_begun || (is_committed && is_shared(&step))) {
-            continue;
+    if is_committed && !steps.iter().all(is_due) {
+        if !owns_log {
+            return Ok(settled);
         }
+        let due = steps.iter().filter(|it| is_due(it)).cloned().collect();
+        store.log.record(vec![intent.with_only(due)])?;
+    }
+    for (mut step, stage) in steps.into_iter().zip(stages).filter(|it| is_due(&it.0)) {
         // It was committed, even if this is the only step that remains.
         step.is_news = true;
         let stage = stage.and_then(|stage| match stage {
@@ -64,6 +76,17 @@ pub fn settle(store: &Store, intent: &Intent, shared: Option<&Hashes>) -> io::Re
         }
     }
     sync(store, &settled.placed).map(|()| settled)
+}
+
+/// The paths of a settled `intent` whose files neither have their names nor wait for them.
+pub fn lost(store: &Store, intent: &Intent) -> Vec<SharePath> {
+    let waiting = store.log.notes().unsettled();
+    let files = intent.steps.iter().filter(|it| it.staged.is_some());
+    files
+        .filter(|it| !waiting.contains(it.path.path()))
+        .filter(|it| !matches!(stage_of(store, it), Ok(Stage::Placed)))
+        .map(|it| it.path.path().clone())
+        .collect()
 }
 
 /// Whether the `shared` version is as `step` leaves it. One of another group, or of none, shows nothing.

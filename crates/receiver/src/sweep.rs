@@ -10,7 +10,7 @@ use countdown_model::query::CapState;
 use countdown_model::{CapId, Refusal};
 use rustix::fs::{AtFlags, unlinkat};
 
-use crate::hidden::is_staged_by;
+use crate::hidden::stager_of;
 use crate::notes::Entry;
 use crate::spot::names_in;
 use crate::store::Store;
@@ -42,10 +42,11 @@ pub async fn is_revoked(client: &Client, cap: CapId) -> bool {
     }
 }
 
-/// The group accepts no more of a revoked capability. So a version has one of its staged files only if the log
-/// has a step for that by now.
+/// The group accepts no more of a revoked capability. So a version has one of its staged files only if a log
+/// has a step for that by now. That may be the log of another receiver in the same folder.
 fn forget(store: &Store, cap: CapId) -> io::Result<()> {
-    let has_steps = store.log.notes().steps().any(|it| it.cap == cap);
+    let has_steps = store.log.notes().steps().any(|it| it.cap == cap)
+        || store.area.others().any(|it| it.awaited_caps().contains(&cap));
     if has_steps || store.log.notes().old_notes().next().is_some() || !store.area.exists() {
         return Ok(());
     }
@@ -59,7 +60,7 @@ fn forget(store: &Store, cap: CapId) -> io::Result<()> {
     }
     let delete_staged = || {
         for folder in folders.iter().flatten().flat_map(|it| store.layout.open(it)) {
-            for name in names_in(&folder).iter().flatten().filter(|it| is_staged_by(it, cap)) {
+            for name in names_in(&folder).iter().flatten().filter(|it| stager_of(it) == Some(cap)) {
                 unlinkat(&folder, name, AtFlags::empty()).ok();
             }
         }

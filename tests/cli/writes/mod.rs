@@ -5,6 +5,7 @@ mod disks;
 mod edits;
 mod faults;
 mod half_done;
+mod hidden_files;
 mod hostile;
 mod leftovers;
 mod load;

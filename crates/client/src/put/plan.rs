@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use countdown_content::{FileEntry, map_on_all_cores};
 use countdown_model::delivery::{
-    Action, Content, Replace, Spelled, is_a_deleted_files_name, require_writable,
+    Action, Content, Replace, Spelled, is_a_deleted_files_name, is_a_hidden_name, require_writable,
 };
 use countdown_model::{Refusal, Scope, escape};
 
@@ -75,7 +75,8 @@ pub fn changes(
             let before = waiting.len();
             for entry in fs::read_dir(&local).map_err(unreadable(&local))? {
                 let entry = entry.map_err(unreadable(&local))?;
-                if is_a_deleted_files_name(entry.file_name()) {
+                let name = entry.file_name();
+                if is_a_deleted_files_name(&name) || is_a_hidden_name(&name) {
                     continue;
                 }
                 let kind = entry.file_type().map_err(unreadable(&local))?;
