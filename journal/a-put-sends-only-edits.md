@@ -22,6 +22,8 @@ A changed file could safely do without `--replace`. It still needs it, because t
 
 If nothing has changed, the put may be a repeat, or an attempt to go back to a fetched old version. Sending nothing would give both exit 0. So every file is then offered with its own hash as the expected one. That costs a unit each, as in release 0.7, and succeeds only if the share has them all.
 
+[Testing narrowed this rule](bugs/put-leaves-out-the-users-work.md): only the very files that `get` wrote are left out.
+
 ## A wrong guess
 
 The record was thought to hold one hash for each path. But an update kept the mark of the file that it had just replaced, until the next `get`. The first test of an edit after an update failed with a false conflict. Worse, a return to the old bytes would have counted as unchanged.

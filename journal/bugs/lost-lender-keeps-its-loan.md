@@ -20,7 +20,7 @@ It is mended where the home outlasts the lender. Every delegation already has a 
 
 A long-lived `delegate` that held the lock was considered. A scheduler that signals every process of a job would then have ended the loan under a block that was still running.
 
-The cost is one more command to the grantors for each block, sent beside its revocation. A copy of the home, or a machine that shares it without locks, finds the lock free and revokes a loan that is in use. That errs toward ending access.
+The cost is one more command to the grantors for each block, sent beside its revocation. [A copy of the home](copied-home-ends-a-live-loan.md) leaves the loan alone. A snapshot of its disk, or a machine that shares it without locks, finds the lock free and revokes a loan that is in use. That errs toward ending access.
 
 Nothing can mend a home that never runs again. The grantors cannot tell it from one that is cut off, and no capability may end by a clock. The count still bounds the loan.
 

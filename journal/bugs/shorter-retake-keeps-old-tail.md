@@ -28,7 +28,7 @@ Three other designs were weighed, and none was built:
 
 So the user names the sequence. A name that covers no delivered file is refused, as a typing slip would leave the tail in silence. In a fetched copy, the unchanged frames of that sequence are offered too, or they would count as left and be deleted.
 
-A take whose frame numbers are all new replaces nothing, so it is told nothing, though `--trim` works. Names such as `frame.1001`, whose number is not the last one before an extension, are not named, and `--trim` refuses them.
+A take whose frame numbers are all new replaces nothing, so it is told nothing, though `--trim` works. Names such as `frame.1001`, whose number is not the last one before an extension, are not named either. [A later fix](trim-leaves-frames-in-silence.md) let `--trim` take them.
 
 ## Test
 

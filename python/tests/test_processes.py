@@ -218,6 +218,18 @@ def test_a_loan_ends_at_the_homes_next_command_if_all_its_lenders_processes_are_
     assert not list((cluster.home("agent-1") / "requests").iterdir())
 
 
+def test_a_copy_of_the_home_leaves_a_loan_to_its_lender(
+    cluster: Cluster, share: Callable[..., str], tmp_path: Path
+) -> None:
+    cap, copy = share({"f": b"frame"}, reads=100), tmp_path / "container"
+    with countdown.delegate(cap, "agent-1", reads=9) as job:
+        shutil.copytree(cluster.home("agent-1"), copy, ignore=shutil.ignore_patterns("cache"))
+        # Each `delegate` first revokes what is abandoned in its home.
+        with countdown.delegate(cap, "agent-2", reads=1, home=copy):
+            assert cluster.run("admin", "show", job)["state"] == "live"
+    assert cluster.run("admin", "show", job)["state"] == "revoked"
+
+
 def test_a_block_that_uses_up_its_descriptors_still_revokes(cluster, share):
     cap, limits = share({"f": b""}, reads=100), resource.getrlimit(resource.RLIMIT_NOFILE)
     with ExitStack() as files, pytest.raises(OSError) as raised:

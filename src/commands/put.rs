@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use countdown_client::{Client, Delivered};
 use countdown_model::delivery::{Replace, Spelled, require_short_message};
-use countdown_model::{CapId, Hash, Refusal, SharePath, escape};
+use countdown_model::{CapId, Hash, Refusal, escape};
 use indicatif::HumanBytes;
 
 use super::trim::{self, Trim};
@@ -125,13 +125,13 @@ pub(super) async fn send(
     out: Output,
 ) -> Result<Delivered, Refusal> {
     trim::require_delivered(&take.trim, local, to.path())?;
-    let is_trimmed = |path: &SharePath| take.trim.iter().any(|it| it.covers(path));
+    let trim = trim::all_frames(&take.trim)?;
     let bar = out.progress("putting");
     let progress = |more, all| if all > 0 { bar.set_length(all) } else { bar.inc(more) };
     let options = countdown_client::Put {
         replace,
         message: take.message.as_deref().unwrap_or_default(),
-        deletes_left: if take.trim.is_empty() { None } else { Some(&is_trimmed) },
+        trim: trim.as_ref(),
         waits_for_mirrors: *wait,
         progress: Some(&progress),
     };

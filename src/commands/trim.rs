@@ -28,25 +28,20 @@ impl FromStr for Trim {
             let whole = Frames::whole_sequence(pattern).ok_or(Refusal::BadInput(why.into()))?;
             frames = Scope::new(Vec::new(), whole)?;
         }
-        // A receiver looks for no others.
-        let is_found = |range: &Frames| {
-            let ends_alike = |it: SharePath| it.sequence().is_some_and(|it| it.2 == range.suffix);
-            range.path(range.last).is_ok_and(ends_alike)
-        };
-        if !frames.frames().iter().all(is_found) {
-            let why = "the frame's number must be the last number before an extension";
-            return Err(Refusal::BadInput(why.into()));
-        }
-        Ok(Self { typed: typed.into(), frames })
+        Ok(Self { typed: typed.into(), frames: frames.stated_as(FrameKind::Files)? })
     }
 }
 
 impl Trim {
-    pub fn covers(&self, path: &SharePath) -> bool {
-        self.frames.frames().iter().any(|range| {
-            path.parent().as_ref() == Some(&range.folder) && range.number_of(path.name()).is_some()
-        })
+    fn covers(&self, path: &SharePath) -> bool {
+        self.frames.covers(path)
     }
+}
+
+/// `None` if there are no `trims`.
+pub fn all_frames(trims: &[Trim]) -> Result<Option<Scope>, Refusal> {
+    let frames = Vec::from_iter(trims.iter().flat_map(|it| it.frames.frames()).cloned());
+    (!frames.is_empty()).then(|| Scope::new(Vec::new(), frames)).transpose()
 }
 
 /// Fails unless each of `trims` has a frame among the files that `local` brings to `to`. A mistyped
@@ -127,7 +122,8 @@ mod tests {
             assert!(!covers("r/b.####.exr", other), "{other}");
         }
         assert!(!covers("r/b.%04d.exr@1-9", "r/b.0010.exr"));
-        for bad in ["r", "", "r/b.1001.exr", "r/b.####", "r/b.####.eye2.exr"] {
+        assert!(covers("r/b.####", "r/b.1001") && covers("r/b.####.eye2.exr", "r/b.1001.eye2.exr"));
+        for bad in ["r", "", "r/b.1001.exr"] {
             assert!(bad.parse::<Trim>().is_err(), "{bad}");
         }
     }

@@ -4,12 +4,15 @@
 //! The name is an empty file in the home, which its sender keeps locked until it has handed over
 //! the ids. So a file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
 //! The file of a [loan](Client::lending) stays, and its lender keeps it locked for as long as the loan is to last.
+//! A copy of the home has no such lock, so that file holds its own [`identity`], which a copy of it lacks.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use countdown_host::{durable, files};
 use countdown_model::command::{Command, Done, Receipt, RequestName};
@@ -114,7 +117,8 @@ impl Client {
         self.revoke_abandoned().await?;
         let name = RequestName::from_random(self.group().network().random());
         // A home that is full or read-only is no reason to refuse.
-        let record = self.in_folder(move |folder| Record::create(&folder, name)).await;
+        let is_a_loan = LENT.try_with(|_| ()).is_ok();
+        let record = self.in_folder(move |folder| Record::create(&folder, name, is_a_loan)).await;
         let mut request =
             Pending { name: Some(name), record, has_lent: false, client: self.clone() };
         let is_own = matches!(command, Command::GrantLookup { .. });
@@ -172,10 +176,14 @@ async fn delete(record: Option<Record>) -> io::Result<()> {
 
 impl Record {
     /// The file gets its name only once it is locked.
-    fn create(folder: &Path, name: RequestName) -> io::Result<Self> {
+    fn create(folder: &Path, name: RequestName, is_a_loan: bool) -> io::Result<Self> {
         let is_new = !folder.is_dir();
         files::private_folder(folder)?;
         let (staged, path) = (NamedTempFile::new_in(folder)?, folder.join(name.to_string()));
+        if is_a_loan {
+            // Without it, a copy of the home ends the loan, which is the safe side.
+            _ = staged.as_file().write_all_at(identity(staged.as_file())?.as_flattened(), 0);
+        }
         staged.as_file().lock()?;
         let record = Self { locked: staged.persist_noclobber(&path)?, path };
         // The name is there by now, so the record must be kept whatever the disk says.
@@ -187,10 +195,13 @@ impl Record {
     fn take(folder: &Path, name: RequestName) -> io::Result<Self> {
         let path = folder.join(name.to_string());
         // NFS locks only a file that is open for writing.
-        let file = File::options().write(true).open(&path)?;
+        let file = File::options().read(true).write(true).open(&path)?;
         file.try_lock()?;
         // Its sender may have had the answer, and deleted the file, since it was opened.
         fs::metadata(&path)?;
+        if is_a_copied_loan(&file)? {
+            return Err(io::Error::other("its lender is in another home"));
+        }
         Ok(Self { path, locked: file })
     }
 
@@ -201,6 +212,21 @@ impl Record {
             removed => removed.and_then(|()| self.path.parent().map_or(Ok(()), sync)),
         }
     }
+}
+
+/// A file's inode, and its time of birth or else zero.
+fn identity(file: &File) -> io::Result<[[u8; 16]; 2]> {
+    let found = file.metadata()?;
+    let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok([found.ino().into(), born.unwrap_or_default().as_nanos()].map(u128::to_le_bytes))
+}
+
+/// Either half of its identity shows the original, as some disks number files anew, and some keep no births.
+fn is_a_copied_loan(mut file: &File) -> io::Result<bool> {
+    let ([inode, born], mut stated) = (identity(file)?, [[0; 16]; 2]);
+    // A power cut can leave zeros.
+    let is_a_loan = file.read_exact(stated.as_flattened_mut()).is_ok() && stated != [[0; 16]; 2];
+    Ok(is_a_loan && stated[0] != inode && (stated[1] != born || born == [0; 16]))
 }
 
 fn sync(folder: &Path) -> io::Result<()> {

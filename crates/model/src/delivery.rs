@@ -97,8 +97,9 @@ pub enum ToReceiver {
     Add { id: u64, path: Spelled, action: Action, replace: Replace },
     /// The rest of the frame is the next piece of a file that was answered with `More`.
     Piece { id: u64 },
-    /// Answered with `Left` for the changes so far.
-    ListLeft { id: u64 },
+    /// Answered with `Left`: the frames of `trim` that the changes so far do not name. Of those that
+    /// the writer could not replace, only one is given.
+    ListLeft { id: u64, trim: Scope },
     /// Publishes the delivery. Exactly so many `changes` must have been answered with `Done`.
     /// Whatever the answer, the next `Add` begins another delivery.
     Commit { id: u64, changes: u64, message: String },

@@ -48,6 +48,7 @@ mod spot;
 mod staged;
 mod store;
 mod sweep;
+mod trim;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

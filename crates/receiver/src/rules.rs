@@ -116,7 +116,12 @@ impl Claim {
             }
             (false, _) => "use another name, or `put --replace` under a grant with --overwrite",
         };
+        let is_of_a_copy = matches!(self.replace, Replace::IfStartsWith(_));
         Refusal::BadInput(match (self.replace.names_a_hash(), self.action) {
+            (true, _) if may_overwrite && is_of_a_copy => format!(
+                "`{path}` has been changed or deleted since this folder had it; move yours away, `get` \
+                 the folder, and redo your change. To undo that work instead, put a copy of your file"
+            ),
             (true, _) if may_overwrite => format!(
                 "`{path}` does not have the expected hash, as when someone has changed or deleted it; fetch \
                  it and redo your change, or use another name"

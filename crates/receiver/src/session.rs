@@ -27,6 +27,7 @@ use crate::partial::{Part, PartialFiles};
 use crate::rules::require_no_frame;
 use crate::sender::{Sender, Stop};
 use crate::staged::Staged;
+use crate::trim::frames_to_trim;
 
 /// Whole files of one connection that may wait for their sync. Each is open.
 const LANDING: usize = 32;
@@ -154,7 +155,9 @@ impl Session {
                 self.on_add(self.ticket(id).await, (path, action, replace), piece).await?;
             }
             ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
-            ToReceiver::ListLeft { id } => self.ticket(id).await.answer_later(self.list_left(id)),
+            ToReceiver::ListLeft { id, trim } => {
+                self.ticket(id).await.answer_later(self.list_left(id, trim))
+            }
             ToReceiver::Commit { id, changes, message } => {
                 let added = std::mem::take(&mut *self.added.lock());
                 if added.is_empty() || added.len() as u64 != changes {
@@ -244,13 +247,17 @@ impl Session {
         }
     }
 
-    fn list_left(&self, id: u64) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
+    fn list_left(
+        &self,
+        id: u64,
+        trim: Scope,
+    ) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
         let (sender, replies) = (self.gate().map(|it| it.sender.clone()), self.replies.clone());
         let changes = outline(&self.added.lock());
         async move {
             let sender = sender?;
             sender.pay_for_an_answer().await?;
-            tell_left(id, sender, changes, &replies).await?;
+            tell_left(id, move || frames_to_trim(&sender, &changes, &trim), &replies).await?;
             Ok(FromReceiver::Done { id })
         }
     }
@@ -281,7 +288,7 @@ impl Session {
             has_delivered.store(true, Relaxed);
             if tally.replaced + tally.unchanged > 0 {
                 // The delivery stands without the list.
-                tell_left(id, sender, changes, &replies).await.ok();
+                tell_left(id, move || frames_left(&sender, &changes), &replies).await.ok();
             }
             Ok(FromReceiver::Committed { id, unchanged: tally.unchanged, deleted: tally.deleted })
         }
@@ -378,13 +385,10 @@ fn outline(changes: &BTreeMap<SharePath, Change>) -> Vec<(SharePath, Action)> {
 
 async fn tell_left(
     id: u64,
-    sender: Arc<Sender>,
-    changes: Vec<(SharePath, Action)>,
+    find: impl FnOnce() -> std::io::Result<Vec<SharePath>> + Send + 'static,
     replies: &mpsc::Sender<FromReceiver>,
 ) -> Result<(), Refusal> {
-    for paths in
-        disk::wait_for(move || frames_left(&sender, &changes)).await?.chunks(PATHS_PER_FRAME)
-    {
+    for paths in disk::wait_for(find).await?.chunks(PATHS_PER_FRAME) {
         replies.send(FromReceiver::Left { id, paths: paths.into() }).await.ok();
     }
     Ok(())

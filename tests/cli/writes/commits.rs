@@ -234,11 +234,9 @@ async fn a_retake_is_told_of_the_frames_that_it_leaves_and_can_delete_them() {
         ["r/b.2.exr", "r/b.3.exr"].map(path)
     );
 
-    let is_the_last = |it: &SharePath| it.name() == "b.3.exr";
+    let last = countdown_model::Scope::parse(["r/b.%d.exr@3-8"]).unwrap();
     let before = newest(&cluster);
-    let trimmed =
-        take("newer", &["r/b.1.exr"], Put { deletes_left: Some(&is_the_last), ..Put::default() })
-            .await;
+    let trimmed = take("newer", &["r/b.1.exr"], Put { trim: Some(&last), ..Put::default() }).await;
     assert_eq!(
         (trimmed.deleted, trimmed.left, newest(&cluster)),
         (1, vec![path("r/b.2.exr")], before + 1)

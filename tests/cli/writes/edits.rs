@@ -86,7 +86,7 @@ fn a_file_that_was_not_changed_is_not_sent() {
 }
 
 #[test]
-fn a_file_that_was_put_is_not_sent_again_over_a_later_edit() {
+fn a_file_that_was_put_never_undoes_a_later_edit() {
     let artists = Artists::new();
     artists.edit("w1/comp/a.nk", "ana");
     artists.edit("w1/comp/new.nk", "ana");
@@ -97,7 +97,9 @@ fn a_file_that_was_put_is_not_sent_again_over_a_later_edit() {
     artists.edit("w2/comp/new.nk", "ben");
     artists.delivers(2, "w2 --replace");
     artists.edit("w1/comp/b.nk", "ana");
-    artists.delivers(1, "w1 --replace");
+    assert_eq!(artists.put(1, "w1 --replace").code, 2);
+    assert_eq!(artists.shared(), ["ben", "first"]);
+    artists.delivers(1, "w1/comp/b.nk --path comp/ --replace");
     assert_eq!(artists.shared(), ["ben", "ana"]);
     assert_eq!(fs::read(artists.cluster.path("reel/comp/new.nk")).unwrap(), b"ben");
 }
@@ -161,4 +163,76 @@ fn fetched_files_that_go_to_another_path_are_all_sent() {
     let artists = Artists::new();
     artists.delivers(1, "w1/plates --path comp/plates");
     assert!(artists.cluster.path("reel/comp/plates/p.exr").exists());
+}
+
+#[test]
+fn the_users_own_work_is_never_left_out() {
+    let artists = Artists::new();
+    for name in ["frame", "log"] {
+        artists.edit(&format!("w1/comp/{name}"), "ana");
+    }
+    artists.delivers(1, "w1");
+    for log in ["ana", "another log"] {
+        fs::remove_file(artists.cluster.path("reel/comp/frame")).unwrap();
+        artists.cluster.admin().ok("share reel --name reel");
+        artists.edit("w1/comp/log", log);
+        assert_eq!(artists.put(1, "w1 --replace").code, 2, "somebody has deleted that version");
+        artists.delivers(1, "w1");
+        assert!(artists.cluster.path("reel/comp/frame").exists());
+    }
+}
+
+#[test]
+fn a_deleted_file_can_be_put_back_from_a_copy() {
+    let artists = Artists::new();
+    fs::remove_file(artists.cluster.path("reel/comp/a.nk")).unwrap();
+    artists.cluster.admin().ok("share reel --name reel");
+    artists.delivers(1, "w1/comp/a.nk --path comp/");
+    assert_eq!(artists.shared(), ["first", "first"]);
+}
+
+#[test]
+fn another_folder_at_a_copys_path_has_no_file_left_out() {
+    let artists = Artists::new();
+    artists.edit("w2/comp/a.nk", "ben");
+    artists.delivers(2, "w2 --replace");
+    fs::rename(artists.cluster.path("w1"), artists.cluster.path("earlier")).unwrap();
+    artists.edit("w1/comp/a.nk", "first");
+    artists.edit("w1/comp/b.nk", "ana");
+    let ran = artists.put(1, "w1 --replace");
+    assert!(ran.code == 2 && ran.stderr.contains("comp/a.nk"), "{ran:?}");
+    assert_eq!(artists.shared(), ["ben", "first"]);
+}
+
+#[test]
+fn a_put_that_fails_once_it_is_published_can_be_repeated_and_undone() {
+    let artists = Artists::new();
+    artists.edit("w2/comp/new.nk", "ben");
+    artists.delivers(2, "w2");
+    artists.update(1, "comp/new.nk", "ben");
+    artists.edit("w2/comp/new.nk", "ben again");
+    artists.delivers(2, "w2");
+
+    artists.edit("w1/comp/a.nk", "a slip");
+    assert_eq!(artists.put(1, "w1 --replace --wait").code, 6, "there is no mirror");
+    artists.delivers(1, "w1 --replace");
+    artists.edit("w1/comp/b.nk", "a slip");
+    assert_eq!(artists.put(1, "w1 --replace --wait").code, 6);
+    artists.edit("w1/comp/a.nk", "ana");
+    artists.edit("w1/comp/b.nk", "first");
+    artists.delivers(1, "w1 --replace");
+    assert_eq!(artists.shared(), ["ana", "first"]);
+}
+
+/// A `put` that is killed, or loses its receiver, cannot tell whether its edit was published.
+#[test]
+fn an_edit_that_was_offered_and_then_undone_is_not_left_out() {
+    let artists = Artists::new();
+    artists.edit("w1/comp/a.nk", "a slip");
+    assert_eq!(artists.put(1, "w1").code, 2);
+    artists.edit("elsewhere", "a slip");
+    artists.delivers(1, "elsewhere --path comp/a.nk --replace");
+    artists.edit("w1/comp/a.nk", "first");
+    artists.edit("w1/comp/b.nk", "ana");
+    assert_eq!(artists.put(1, "w1 --replace").code, 2);
 }

@@ -53,6 +53,10 @@ fn a_trim_spares_the_unchanged_frames_of_a_copy_and_anothers_need_replace() {
     write(cluster.path("copy/r/b.1002.exr"), "mended");
     let ran = agent.run(&format!("put {cap} copy --replace"));
     assert!(ran.code == 0 && !ran.stderr.contains("left"), "{ran:?}");
+
+    write(cluster.path("copy/r/b.1004.exr"), "longer again");
+    agent.ok(&format!("put {cap} copy --replace"));
+    assert_eq!(frames(&cluster), [1001, 1002, 1003, 1004]);
 }
 
 #[test]
@@ -77,4 +81,53 @@ fn a_refused_replace_advises_the_grant_that_it_lacks() {
     let cluster = receiving(0);
     let ran = put(&cluster, &grant(&cluster, "9"), "x", "plate --replace");
     assert!(ran.stderr.contains("--overwrite") && !ran.stderr.contains("put --replace"), "{ran:?}");
+}
+
+#[test]
+fn a_trim_that_cannot_delete_anothers_frame_publishes_nothing() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "999");
+    assert_eq!(render(&cluster, &cap, 1002, "").code, 0);
+    assert_eq!(put(&cluster, &grant(&cluster, "9"), "theirs", "r/b.1003.exr").code, 0);
+    let ran = render(&cluster, &cap, 1001, "--trim r/b.####.exr");
+    assert!(ran.code == 2 && ran.stderr.contains("r/b.1003.exr"), "{ran:?}");
+    assert_eq!(frames(&cluster), [1001, 1002, 1003]);
+    let ran = render(&cluster, &cap, 1001, "--trim r/b.####.exr@1001-1002");
+    assert!(ran.code == 0 && !ran.stderr.contains("1003"), "{ran:?}");
+    assert_eq!(frames(&cluster), [1001, 1003]);
+}
+
+#[test]
+fn a_trim_takes_any_sequence_and_stays_in_the_capabilitys_paths() {
+    let cluster = receiving(0);
+    cluster.share(&[("r/f.1002", 1), ("r/f.1003", 1), ("r/g.1002.eye2.exr", 1)]);
+    let cap = grant(&cluster, "99 --overwrite --path r/f.####@1001-1002 r/g.####.eye2.exr@1-2000");
+    for name in ["take/f.1001", "take/g.1001.eye2.exr"] {
+        write(cluster.path(name), "new");
+    }
+    let trims = "--trim r/f.#### --trim r/g.####.eye2.exr";
+    cluster.agent(1).ok(&format!("put {cap} take --path r --replace {trims}"));
+    let is_there = |name| cluster.path("reel/r").join(name).exists();
+    assert_eq!(["f.1002", "f.1003", "g.1002.eye2.exr"].map(is_there), [false, true, false]);
+}
+
+#[test]
+fn a_trim_is_refused_if_it_cannot_reach_another_receivers_frames() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("r/b.1001.exr", 1), ("r/b.1002.exr", 1)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.admin().ok("receive reel --path r/b.####.exr@1001-1002");
+    for name in ["theirs/r/b.1003.exr", "theirs/r/b.1004.exr", "take/b.1001.exr"] {
+        write(cluster.path(name), "frame");
+    }
+    cluster.device("peer-1").ok("share theirs --name reel --path r/b.1003.exr --path r/b.1004.exr");
+    cluster.device("peer-1").ok("receive reel --path r/b.####.exr@1003-1004");
+    let cap = grant(&cluster, "99 --overwrite");
+    let trim = format!("put {cap} take --path r --replace --trim r/b.####.exr@1001-1004");
+    cluster.agent(1).refused(2, &trim);
+    assert_eq!(frames(&cluster), [1001, 1002]);
+
+    write(cluster.path("take/b.1003.exr"), "new");
+    cluster.agent(1).ok(&trim);
+    assert!(frames(&cluster) == [1001] && !cluster.path("theirs/r/b.1004.exr").exists());
 }

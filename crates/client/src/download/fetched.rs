@@ -32,6 +32,19 @@ pub(crate) struct Fetched {
     keeps_modes: bool,
 }
 
+/// What a copy's record says of one of its files.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Standing {
+    /// It is new, or differs from what the copy last had.
+    Edited,
+    /// It has the bytes that the copy last had, and a put has sent this path since the last download.
+    Put,
+    /// The share has had these bytes there, but the user may have made this file.
+    Equal,
+    /// It is the very file that a download wrote, and is unchanged.
+    Fetched,
+}
+
 impl Candidate {
     /// The copy in which `local` has the path `to`.
     pub fn around(cache_dir: &Path, local: &Path, to: &SharePath) -> Option<Self> {
@@ -82,10 +95,23 @@ impl Fetched {
         self.has(path, Mark::link(target.as_os_str().as_bytes()))
     }
 
-    pub fn has_file(&self, path: &SharePath, content: Content) -> bool {
-        let was_executable = self.guard.was_executable(self.guard.place(path));
+    /// `local` is the file at `path`, and has `content`.
+    pub fn standing(&self, path: &SharePath, content: Content, local: &Path) -> Standing {
+        let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
+        let was_executable = self.guard.was_executable(place);
         let has_new_mode = self.keeps_modes && was_executable == Some(!content.executable);
-        self.has(path, Mark::file(content.hash)) && !has_new_mode
+        if has_new_mode || !self.has(path, mark) {
+            return Standing::Edited;
+        }
+        let identity = File::open(local).and_then(|file| Identity::of(&file));
+        let record = self.record.lock();
+        if record.has(place, mark.put()) {
+            Standing::Put
+        } else if identity.is_ok_and(|it| record.claim(place, mark, it) == Claim::Written) {
+            Standing::Fetched
+        } else {
+            Standing::Equal
+        }
     }
 
     /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.
@@ -98,13 +124,32 @@ impl Fetched {
         }
     }
 
-    /// Notes that the share now has these files of the copy. They count as found there, so no
-    /// download deletes them. If that cannot be saved, a later edit of one is refused.
-    pub fn on_delivered(&self, files: impl IntoIterator<Item = (SharePath, Content)>) {
-        for (path, content) in files {
-            let (place, mark) = (self.guard.place(&path), Mark::file(content.hash));
+    /// Notes that these files are about to be sent. Their sender may never learn whether they were
+    /// published, so a return to their earlier bytes is the user's work too.
+    pub fn on_sending(&self, edits: &[(SharePath, Content)]) {
+        for (path, _) in edits {
+            let (place, mut record) = (self.guard.place(path), self.record.lock());
+            let marks = record.marks_at(place).map(|(_, mark, _)| mark).filter(was_there);
+            for mark in Vec::from_iter(marks) {
+                record.add(place, mark.put());
+            }
+        }
+        self.guard.save().ok();
+    }
+
+    /// Notes that the share now has the `edits`, and lacks the `deleted` files. The edits count as found
+    /// in the copy, so no download deletes them. If that cannot be saved, a later edit is refused.
+    pub fn on_delivered(&self, edits: &[(SharePath, Content)], deleted: &[SharePath]) {
+        for path in deleted {
+            let (place, mut record) = (self.guard.place(path), self.record.lock());
+            for (_, mark, _) in Vec::from_iter(record.marks_at(place)) {
+                record.remove(place, mark);
+            }
+        }
+        for (path, content) in edits {
+            let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
             let is_same = |other: Mark| other.content() == mark.content();
-            self.record.lock().settle(place, mark, u64::MAX, is_same);
+            self.record.lock().settle(place, mark.put(), u64::MAX, is_same);
             self.guard.note_executable(place, Some(content.executable));
         }
         self.guard.save().ok();
@@ -116,11 +161,15 @@ impl Fetched {
     }
 
     /// The start of each hash that the copy may last have had at `path`. There are several if an
-    /// update was cut off, or was made by release 0.7. What only a listing gave does not count.
+    /// update was cut off, or was made by release 0.7.
     fn contents(&self, path: &SharePath) -> Vec<[u8; 10]> {
         let record = self.record.lock();
         let marks = record.marks_at(self.guard.place(path)).map(|(_, mark, _)| mark);
-        let marks = marks.filter(|it| it.claim(*it, Identity::default()) >= Claim::Found);
-        Vec::from_iter(BTreeSet::from_iter(marks.map(Mark::content)))
+        Vec::from_iter(BTreeSet::from_iter(marks.filter(was_there).map(Mark::content)))
     }
+}
+
+/// False if only a listing gave that mark.
+fn was_there(mark: &Mark) -> bool {
+    mark.claim(*mark, Identity::default()) >= Claim::Found
 }

@@ -87,6 +87,11 @@ impl Mark {
         self.with(b"intended")
     }
 
+    /// A put has sent this content, or an edit of it. To a download it is merely found.
+    pub fn put(self) -> Self {
+        self.with(b"put")
+    }
+
     pub fn listed(self) -> Self {
         self.with(b"listed")
     }

@@ -54,7 +54,7 @@ use tokio::time::{Instant, sleep};
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
 use self::destination::{Destination, Found, LastFolder, StatusTime};
 use self::disk::{blocking, sync_all};
-pub(crate) use self::fetched::{Candidate, Fetched};
+pub(crate) use self::fetched::{Candidate, Fetched, Standing};
 use self::first_names::FirstNames;
 pub use self::kept::{Extras, KeptCopy, Updated};
 pub use self::options::{Changes, Existing, Kept, Progress};

@@ -1,47 +1,58 @@
-//! Narrows the `put` of a fetched folder to what its user has changed, so that it undoes nobody's work.
+//! Narrows the `put` of a fetched folder to its user's work, so that it undoes nobody else's.
 
 use std::collections::HashSet;
 
-use countdown_model::delivery::{Replace, require_writable};
+use countdown_model::delivery::{Content, Replace, require_writable};
 use countdown_model::{Refusal, Scope, SharePath};
 
 use super::plan::Change;
-use super::task::Put;
-use crate::download::Fetched;
+use crate::download::{Fetched, Standing};
 
-/// Gives the changes to send, and the files that are left out since they are as they were fetched.
+#[derive(Default)]
+pub struct Narrowed {
+    pub sent: Vec<Change>,
+    /// Those of the sent files that differ from what the copy last had.
+    pub edits: Vec<(SharePath, Content)>,
+    pub unsent: HashSet<SharePath>,
+}
+
+/// Leaves out the files that are as a download wrote them, unless `trim` would then delete them.
 pub fn narrow(
     changes: Vec<Change>,
     copy: &Fetched,
     scope: &Scope,
-    options: &Put,
-) -> Result<(Vec<Change>, HashSet<SharePath>), Refusal> {
-    let is_unchanged = |change: &Change| {
-        change.action.content().is_some_and(|it| copy.has_file(change.path.path(), it))
+    trim: Option<&Scope>,
+) -> Result<Narrowed, Refusal> {
+    let standing = |change: &Change| match change.action.content() {
+        // Whoever states a hash has chosen what to replace.
+        Some(content) if !change.replace.names_a_hash() => {
+            copy.standing(change.path.path(), content, change.local())
+        }
+        _ => Standing::Edited,
     };
-    // Whoever states a hash has chosen what to replace.
-    let (unchanged, mut sent): (Vec<_>, Vec<_>) =
-        changes.into_iter().partition(|it| is_unchanged(it) && !it.replace.names_a_hash());
-    for change in &mut sent {
-        require_writable(&change.path, scope)?;
-        if change.replace == Replace::Any
-            && let Some(edited) = change.action.content()
+    let standings = Vec::from_iter(changes.iter().map(standing));
+    // With no work in it, a put is meant to go back. It must not succeed unless the share has its files.
+    let has_work = standings.iter().any(|it| matches!(it, Standing::Edited | Standing::Put));
+    let mut narrowed = Narrowed::default();
+    for (mut change, standing) in changes.into_iter().zip(standings) {
+        let (path, writable) = (change.path.path(), require_writable(&change.path, scope));
+        let is_trimmed = trim.is_some_and(|frames| frames.covers(path));
+        if (standing == Standing::Fetched && has_work && !is_trimmed)
+            || (standing != Standing::Edited && writable.is_err())
         {
-            change.replace = copy.earlier(change.path.path(), edited).unwrap_or(Replace::Any);
+            narrowed.unsent.insert(path.clone());
+            continue;
         }
-    }
-    // A put with no edit is a repeat, or is meant to go back. It succeeds only if the share has its
-    // files. So does one that trims their sequence, which would otherwise delete them.
-    let (has_edits, mut unsent) = (!sent.is_empty(), HashSet::new());
-    for mut change in unchanged {
-        let is_trimmed = options.deletes_left.is_some_and(|picks| picks(change.path.path()));
-        if (is_trimmed || !has_edits) && require_writable(&change.path, scope).is_ok() {
-            let hash = change.action.content().expect("it is a file").hash;
-            change.replace = Replace::If(hash);
-            sent.push(change);
-        } else {
-            unsent.insert(change.path.path().clone());
+        writable?;
+        if let Some(content) = change.action.content() {
+            if standing == Standing::Edited {
+                narrowed.edits.push((path.clone(), content));
+            }
+            if change.replace == Replace::Any {
+                change.replace = copy.earlier(path, content).unwrap_or(Replace::Any);
+            }
         }
+        narrowed.sent.push(change);
     }
-    Ok((sent, unsent))
+    Ok(narrowed)
 }

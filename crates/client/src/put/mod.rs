@@ -9,7 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::delivery::{self, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver};
+use countdown_model::delivery::{
+    self, Action, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver,
+};
 use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
@@ -20,6 +22,7 @@ use countdown_wire::Connection;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use self::edits::Narrowed;
 pub use self::plan::Change;
 pub use self::task::{Delivered, Put};
 use self::task::{Setback, Task, stopped};
@@ -33,6 +36,8 @@ use crate::{Client, unexpected};
 struct Part {
     tasks: Vec<Task>,
     connection: Option<Connection>,
+    /// The paths of that connection's receiver.
+    receives: Option<Scope>,
     /// Whether a commit has had no clear answer.
     is_in_doubt: bool,
 }
@@ -47,7 +52,7 @@ enum Goal<'a> {
 impl Client {
     /// [Plans](Self::plan) a delivery of `local`, and [delivers](Self::deliver) that.
     ///
-    /// If this device has downloaded those paths into that folder, only what has changed there is sent,
+    /// If this device has downloaded those paths into that folder, what is as the download wrote it is not sent,
     /// and [`Replace::Any`] replaces a downloaded file only if the share still has that version of it.
     pub async fn put(
         &self,
@@ -63,11 +68,18 @@ impl Client {
         let changes = spawn_blocking(plan).await.map_err(stopped)??;
         let Some(copy) = copy else { return self.deliver(cap, changes, options).await };
 
-        let (changes, unsent) = edits::narrow(changes, &copy, &terms.scope, &options)?;
-        let file = |it: &Change| Some((it.path.path().clone(), it.action.content()?));
-        let files = Vec::from_iter(changes.iter().filter_map(file));
-        let mut delivered = self.deliver(cap, changes, options).await?;
-        spawn_blocking(move || copy.on_delivered(files)).await.map_err(stopped)?;
+        let (known, trim) = (copy.clone(), options.trim.cloned());
+        let narrow = move || {
+            let narrowed = edits::narrow(changes, &known, &terms.scope, trim.as_ref());
+            narrowed.inspect(|it| known.on_sending(&it.edits))
+        };
+        let Narrowed { sent, edits, unsent } = spawn_blocking(narrow).await.map_err(stopped)??;
+        let (mut delivered, parts) = self.publish_parts(cap, sent, &options).await?;
+        let tasks = parts.iter().flat_map(|it| &it.tasks);
+        let deleted = tasks.filter(|it| it.change.action == Action::Delete).map(Task::path);
+        let deleted = Vec::from_iter(deleted.cloned());
+        spawn_blocking(move || copy.on_delivered(&edits, &deleted)).await.map_err(stopped)?;
+        self.await_parts(cap, parts, &options).await?;
         delivered.left.retain(|it| !unsent.contains(it));
         Ok(Delivered { unsent: unsent.len() as u64, ..delivered })
     }
@@ -113,24 +125,51 @@ impl Client {
         changes: Vec<Change>,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        let (mut rest, mut parts) = (tasks_of(changes, &options)?, Vec::new());
+        let (delivered, parts) = self.publish_parts(cap, changes, &options).await?;
+        self.await_parts(cap, parts, &options).await?;
+        Ok(delivered)
+    }
+
+    async fn publish_parts(
+        &self,
+        cap: CapId,
+        changes: Vec<Change>,
+        options: &Put<'_>,
+    ) -> Result<(Delivered, Vec<Part>), Refusal> {
+        let (mut rest, mut parts) = (tasks_of(changes, options)?, Vec::new());
         options.progress.inspect(|tell| tell(0, rest.iter().map(Task::size).sum()));
         while !rest.is_empty() {
-            let mut part =
-                Part { tasks: std::mem::take(&mut rest), connection: None, is_in_doubt: false };
-            let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest), &options).await;
+            let mut part = Part {
+                tasks: std::mem::take(&mut rest),
+                connection: None,
+                receives: None,
+                is_in_doubt: false,
+            };
+            let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest), options).await;
             staged.map_err(|it| unpublished(it, false, false))?;
             parts.push(part);
         }
+        if let Some(trim) = options.trim {
+            require_reached(trim, &self.writable(cap).await?, &parts)?;
+        }
         let mut delivered = Delivered::default();
         for (earlier, part) in parts.iter_mut().enumerate() {
-            let committed = self.pursue(cap, part, Goal::Commit(&mut delivered), &options).await;
+            let committed = self.pursue(cap, part, Goal::Commit(&mut delivered), options).await;
             committed.map_err(|it| unpublished(it, earlier > 0, part.is_in_doubt))?;
         }
+        Ok((delivered, parts))
+    }
+
+    async fn await_parts(
+        &self,
+        cap: CapId,
+        parts: Vec<Part>,
+        options: &Put<'_>,
+    ) -> Result<(), Refusal> {
         for part in parts.into_iter().filter(|_| options.waits_for_mirrors) {
             self.await_mirrors(cap, part).await?;
         }
-        Ok(delivered)
+        Ok(())
     }
 
     /// A receiver answers only a connection that has delivered. So after a restart, the first file is repeated
@@ -239,7 +278,7 @@ impl Client {
     async fn try_once(
         &self,
         cap: CapId,
-        Part { tasks, connection: kept, is_in_doubt }: &mut Part,
+        Part { tasks, connection: kept, receives, is_in_doubt }: &mut Part,
         goal: &mut Goal<'_>,
         options: &Put<'_>,
     ) -> Result<(), Setback> {
@@ -253,6 +292,7 @@ impl Client {
                     others.extend(tasks.extract_if(.., |it| !scope.covers(it.path())));
                 }
                 tasks.iter_mut().for_each(|it| it.is_ready = false);
+                *receives = Some(scope);
                 conversation::open(&**self.group().network(), &endpoint, routes.leaf).await?
             }
         };
@@ -311,17 +351,39 @@ fn tasks_of(mut changes: Vec<Change>, options: &Put) -> Result<Vec<Task>, Refusa
     Ok(changes.into_iter().map(Task::of).collect())
 }
 
-/// Stages those that [`Put::deletes_left`] picks.
+/// Stages the deletions of [`Put::trim`], until the receiver names no more.
 async fn add_deletions(
     connection: &mut Connection,
     tasks: &mut Vec<Task>,
     options: &Put<'_>,
 ) -> Result<(), Setback> {
-    let Some(is_picked) = options.deletes_left else { return Ok(()) };
-    let (_, left) = conversation::ask(connection, ToReceiver::ListLeft { id: 0 }).await?;
-    let picked = left.iter().filter(|it| is_picked(it));
-    tasks.extend(picked.map(|path| Task::of(Change::deletion(path, options.replace))));
-    conversation::stage(connection, tasks, options).await
+    let Some(trim) = options.trim else { return Ok(()) };
+    loop {
+        let request = ToReceiver::ListLeft { id: 0, trim: trim.clone() };
+        let (_, mut left) = conversation::ask(connection, request).await?;
+        left.retain(|it| trim.covers(it));
+        if left.is_empty() {
+            return Ok(());
+        }
+        tasks.extend(left.iter().map(|path| Task::of(Change::deletion(path, options.replace))));
+        conversation::stage(connection, tasks, options).await?;
+    }
+}
+
+/// Fails if some frames of `trim` are `writable`, but are in the paths of no receiver of the `parts`.
+fn require_reached(trim: &Scope, writable: &Scope, parts: &[Part]) -> Result<(), Refusal> {
+    let count = |scopes: Vec<&Scope>| {
+        let frames = scopes.iter().flat_map(|it| trim.frames().iter().flat_map(|of| it.clip(of)));
+        Scope::new(Vec::new(), frames.collect()).map_or(0, |it| it.frame_count())
+    };
+    if count(parts.iter().flat_map(|it| &it.receives).collect()) < count(vec![writable]) {
+        return Err(Refusal::BadInput(
+            "nothing was published, as the receivers of these files do not take every frame that is to \
+             be trimmed; add a range to the sequence, as in `@1001-1100`"
+                .into(),
+        ));
+    }
+    Ok(())
 }
 
 async fn commit(

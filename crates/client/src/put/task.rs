@@ -1,7 +1,7 @@
 //! How far each change of a delivery has got.
 
 use countdown_model::delivery::Replace;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Refusal, Scope, SharePath};
 use tokio::task::JoinError;
 
 use super::plan::Change;
@@ -9,12 +9,13 @@ use super::plan::Change;
 /// How [`crate::Client::put`] and [`crate::Client::deliver`] go about it.
 #[derive(Clone, Copy, Default)]
 pub struct Put<'a> {
-    /// For the changes that `put` plans, and for those of `deletes_left`.
+    /// For the changes that `put` plans, and for the deletions of `trim`.
     pub replace: Replace,
     /// The group keeps it with the version.
     pub message: &'a str,
-    /// Picks those of [`Delivered::left`] that the same version is to delete.
-    pub deletes_left: Option<&'a (dyn Fn(&SharePath) -> bool + Sync)>,
+    /// The same version deletes those of these frames that the capability covers and the delivery lacks.
+    /// If one cannot be deleted, nothing is published.
+    pub trim: Option<&'a Scope>,
     /// Returns only when every mirror has the files too.
     pub waits_for_mirrors: bool,
     /// Gets the bytes of all files once they are hashed, as `(0, all)`, and then each gain as `(more, 0)`.
@@ -29,7 +30,7 @@ pub struct Delivered {
     /// Those of the files that were there already.
     pub unchanged: u64,
     pub deleted: u64,
-    /// The files that were not sent, as they are still as a download or a put left them.
+    /// The files that were not sent, as they are still as a download wrote them.
     pub unsent: u64,
     /// The receiver's files that differ from a delivered one only in their [frame's number](SharePath::sequence),
     /// and that this capability could replace. Empty if all delivered names were new.
