@@ -231,10 +231,11 @@ impl Folders {
         if is_folder {
             self.look_again(on_disk)
         } else {
-            self.hints.add(path)
+            self.hints.add(path.clone())
         }
-        // So that no version loses the old name before it has the new one.
-        old_name.into_iter().for_each(|old_name| self.hints.add(old_name));
+        if let Some(old_name) = old_name {
+            self.hints.add_rename(old_name, path);
+        }
     }
 
     fn start_afresh(&mut self) {

@@ -17,6 +17,8 @@ struct Hint {
     pub(crate) first: Instant,
     /// When the path will have been quiet for long enough.
     pub(crate) due: Instant,
+    /// What it was renamed from or to.
+    other_names: Vec<SharePath>,
 }
 
 impl Hints {
@@ -29,15 +31,70 @@ impl Hints {
     }
 
     pub(crate) fn add(&mut self, path: SharePath) {
+        self.add_at(path, Instant::now());
+    }
+
+    /// Both names go into one version. Apart, they would pass for a loss and a new file.
+    pub(crate) fn add_rename(&mut self, old: SharePath, new: SharePath) {
         let now = Instant::now();
-        let hint = self.0.entry(path).or_insert(Hint { first: now, due: now });
+        self.add_at(old.clone(), now).other_names.push(new.clone());
+        self.add_at(new, now).other_names.push(old);
+    }
+
+    fn add_at(&mut self, path: SharePath, now: Instant) -> &mut Hint {
+        let new = Hint { first: now, due: now, other_names: Vec::new() };
+        let hint = self.0.entry(path).or_insert(new);
         hint.due = (now + Watched::QUIET).min(hint.first + LONGEST_WAIT);
+        hint
     }
 
     /// Also says when the next of the others is due.
     pub(crate) fn take_quiet(&mut self, now: Instant) -> (Vec<SharePath>, Option<Instant>) {
+        self.wait_for_other_names(now);
         let quiet =
             self.0.extract_if(.., |_, hint| hint.due <= now).map(|(path, _)| path).collect();
         (quiet, self.0.values().map(|hint| hint.due).min())
+    }
+
+    /// Has each quiet path wait for its other names, until it has waited for the longest time.
+    fn wait_for_other_names(&mut self, now: Instant) {
+        let others =
+            |it: &Hint| Vec::from_iter(it.other_names.iter().map(|name| (name.clone(), it.due)));
+        let is_quiet = |path: &SharePath| self.0.get(path).is_some_and(|it| it.due <= now);
+        let busy = self.0.values().filter(|it| it.due > now && it.other_names.iter().any(is_quiet));
+        let mut waiting = Vec::from_iter(busy.flat_map(others));
+        while let Some((path, until)) = waiting.pop() {
+            let may_wait = |it: &&mut Hint| it.due <= now && now < it.first + LONGEST_WAIT;
+            if let Some(hint) = self.0.get_mut(&path).filter(may_wait) {
+                hint.due = until.min(hint.first + LONGEST_WAIT);
+                waiting.extend(others(hint));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn path(name: &str) -> SharePath {
+        name.parse().unwrap()
+    }
+
+    #[test]
+    fn the_names_of_renames_are_taken_together_unless_one_never_falls_quiet() {
+        let mut hints = Hints::default();
+        hints.add(path("other"));
+        hints.add_rename(path("old"), path("older"));
+        hints.add_rename(path("take"), path("old"));
+        let later = Instant::now() + Watched::QUIET;
+        hints.add_at(path("take"), later);
+        assert_eq!(hints.take_quiet(later), (vec![path("other")], Some(later + Watched::QUIET)));
+        assert_eq!(hints.take_quiet(later + Watched::QUIET).0, ["old", "older", "take"].map(path));
+
+        hints.add_rename(path("draft"), path("log"));
+        let at_last = Instant::now() + LONGEST_WAIT;
+        hints.add_at(path("log"), at_last);
+        assert_eq!(hints.take_quiet(at_last).0, ["draft", "log"].map(path));
     }
 }
