@@ -18,7 +18,7 @@ The guard against an empty mount point has the same words for a folder that has 
 
 A new folder that is shared whole gets a refusal of its own, which says to check `--name`, and who would see the files. To add them, the owner names them with `--path`. It also applies at any size, if the folder has another share's record and none of this share's paths. `--allow-shrink` still overrides it, for programs that give it.
 
-A folder that was never shared at all, and has at least half as much as the share, is still added. So is a second owner's first folder, which looks the same.
+A folder that was never shared at all, and has at least half as much as the share, [is still added](wrong-name-adds-a-new-folder.md). So is a second owner's first folder, which looks the same.
 
 ## Test
 
