@@ -18,8 +18,8 @@ Every such question is one entry in `Proposal::held`. `share` words them all in 
 
 | Release 0.7 | Now | Stories |
 |---|---|---|
-| Stays, with exit 0 | Asks | 12 |
-| Goes | Asks | 4, all a job's trims |
+| Stays, with exit 0 | Asks | 13 |
+| Goes | Asks | 6: four trims of a job, a dated copy, and the rename of a twin |
 | Asks or goes | The same | The rest |
 
 Of the 67 older scripts of publishing that need no crowd, 66 are right. The other is [the remade directory](bugs/remade-directory-is-refused.md), which release 0.7 fails too.
@@ -40,4 +40,4 @@ Without that refusal, a folder whose rows were all in doubt at first counted as 
 
 A scratch folder without `--keep-deleted` exits with 2 from its second task on, with its frames published. A job's trim needs `--delete`, and `--allow-shrink` no longer deletes a job's files. An owner who works in a fetched copy and has only ever given `--path` counts as a job.
 
-A conflict still holds back the whole version. Its other changes may depend on the file that was refused.
+A conflict [still holds back the whole version](bugs/conflict-holds-back-all.md). Its other changes may depend on the file that was refused.

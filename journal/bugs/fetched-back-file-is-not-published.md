@@ -34,7 +34,7 @@ These were worked through, and dropped:
 | Record no fetch of an earlier version | A job is given a pinned version, which is often no longer the newest. A colleague's fix of its plate would be a conflict |
 | Exit with 2 whenever a folder is behind | That is every day's state of a second owner |
 
-It costs three things. `get` of a whole earlier version into the main folder brings back every file that the folder had deleted, and the next `share` publishes them. A holder's fetch of a change that somebody then takes back is refused, where it was only behind. And `share --path` of a shot that is wholly outdated exits with 2.
+It costs three things. `get` of a whole earlier version brought back every file that the folder had deleted, which [is now refused](fetch-of-an-earlier-version-undoes-work.md). A holder's fetch of a change that somebody then takes back is refused, where it was only behind. And `share --path` of a shot that is wholly outdated exits with 2.
 
 ## Test
 

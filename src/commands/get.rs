@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
-use countdown_content::RECORD_FOLDER;
-use countdown_model::{Backoff, Outcome, Refusal, Scope, escape};
+use countdown_content::{RECORD_FOLDER, Record};
+use countdown_model::{Backoff, Outcome, Refusal, Scope, SharePath, escape};
 use futures::FutureExt;
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -179,6 +179,11 @@ impl Get {
             copy.share(&capability)
         )?;
         drop(listing);
+        if let Some(record) = base.as_ref().filter(|_| asked.scope.is_none())
+            && capability.terms().await?.scope.covers(&SharePath::root())
+        {
+            self.refuse_deleted_files(record, &inventory)?;
+        }
         let mut copy = copy.recording(base);
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
@@ -229,6 +234,25 @@ impl Get {
         let extras = if self.delete { Extras::Delete } else { Extras::Keep };
         let edits = if self.replace { Existing::Replace } else { Existing::Refuse };
         KeptCopy::new(self.dest.clone(), scope, extras).with_edits(edits).adopting(self.adopt)
+    }
+
+    /// The whole of an earlier version may be fetched in the hope of catching up. That must not bring what
+    /// the folder has deleted back into the share.
+    fn refuse_deleted_files(&self, record: &Record, inventory: &Inventory) -> Result<(), Refusal> {
+        // The download reports a record that cannot be used.
+        let deleted = record.deleted_since().unwrap_or_default();
+        let is_absent =
+            |path: &SharePath| self.dest.join(path.as_str()).symlink_metadata().is_err();
+        let paths =
+            inventory.files.iter().map(|it| &it.0).chain(inventory.links.iter().map(|it| &it.0));
+        let paths = Vec::from_iter(paths.filter(|it| deleted.contains(*it) && is_absent(it)));
+        let Some(first) = paths.first() else { return Ok(()) };
+        Err(Refusal::BadInput(format!(
+            "nothing was fetched, as this is an earlier version, and `share` would publish {} that \
+             this folder has since deleted, such as `{first}`; catch up with a capability for the \
+             newest version, or name what is to come back with --path",
+            counted(paths.len() as u64, "file")
+        )))
     }
 
     fn refuse_home(&self, context: &Context) -> Result<(), Refusal> {

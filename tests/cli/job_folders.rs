@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 
-use crate::common::{Cluster, Process, eventually, write};
+use crate::common::{Cluster, Process, Ran, eventually, write};
 use crate::folder_in_use::names;
 use crate::reverts::{assert_behind, assert_conflict, question};
 use crate::true_copies::shell;
+use crate::watching::in_namespace;
 
 fn share(words: &str) -> String {
     format!("share {words} --name reel")
@@ -152,6 +153,9 @@ fn a_jobs_exclude_is_no_loss() {
     shell(&cluster, "echo 4 > job/sh/3");
     cluster.admin().ok(&share("job --path sh --exclude *.tmp"));
     assert_eq!(names(&cluster, "sh"), "1 2 3 scene");
+    shell(&cluster, "rm job/sh/1");
+    cluster.admin().ok(&share("job --path sh/1"));
+    assert_eq!(names(&cluster, "sh"), "2 3 scene");
 }
 
 #[test]
@@ -247,6 +251,22 @@ fn a_job_may_rename_what_it_has_fetched() {
     shell(&cluster, "mv copy/sh/1 copy/sh/4");
     admin.ok(&share("copy --path sh"));
     assert_eq!(names(&cluster, "sh"), "2 3 4 scene");
+}
+
+#[test]
+fn on_a_disk_without_times_of_birth_a_jobs_copy_is_no_rename() {
+    let cluster = with_a_scratch_folder();
+    // No peer sees the disk, so its files have bytes that the mirror holds already.
+    cluster.admin().ok(&share("job --path sh --wait"));
+    let script = r#"
+        set -- "$@" share disk --name reel --path new --settle 0 --wait
+        mkdir disk; mount -t ramfs none disk; mkdir disk/new
+        for it in 1 2; do echo $it > disk/new/$it; done; "$@"
+        mv disk/new/1 disk/new/renamed; "$@"
+        cp -p disk/new/2 disk/new/copied; rm disk/new/2; "$@""#;
+    let ran = Ran::of(&mut in_namespace(&cluster, script), "");
+    assert!(ran.code == 2 && ran.stderr.contains("keeps `new/2`"), "{ran:?}");
+    assert_eq!(names(&cluster, "new"), "2 copied renamed");
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(super) fn about(held: &BTreeMap<SharePath, Hold>) -> Option<String> {
             ),
             Hold::NameOfRotten => format!("keeps the old name {paths} until then"),
             Hold::CopyOfDeleted => format!(
-                "did not publish {paths}, which is equal to a file here that the share has deleted; \
+                "did not publish {paths}, which is equal to a file that the share has deleted; \
                  remove it, or publish it with --allow-revert and a --path for each"
             ),
             Hold::Outdated => format!(

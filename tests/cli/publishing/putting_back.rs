@@ -99,6 +99,85 @@ fn a_job_that_was_given_an_earlier_version_is_only_behind() {
 }
 
 #[test]
+fn a_jobs_next_task_does_not_undo_its_last_by_fetching_the_same_version() {
+    for holder in ["admin", "agent-1"] {
+        for (change, left) in [("rm job/sh/1", "2 3"), ("echo retake > job/sh/1", "1 2 3")] {
+            let (cluster, cap) = with_a_first_version(holder);
+            let (admin, line) = (cluster.admin(), "share job --name reel --path sh");
+            admin.ok(&format!("get {} job", admin.ok("grant reel --to admin --reads 99")));
+            shell(&cluster, change);
+            admin.ok(&format!("{line} --delete --wait"));
+            shell(&cluster, "rm -r job/sh");
+            cluster.device(holder).ok(&format!("get {cap} job"));
+            shell(&cluster, "echo 3 > job/sh/3");
+            for _ in 0..2 {
+                let Ran { code, stderr: told, .. } = admin.run(&format!("{line} --keep-deleted"));
+                assert!(code == 2 && told.contains("did not publish `sh/1`"), "{change}: {told}");
+                assert_eq!(names(&cluster, "sh"), left);
+                assert!(left == "2 3" || newest(&cluster, "sh/1") == "retake");
+            }
+            admin.ok("share job --name reel --path sh/1 --allow-revert");
+            assert_eq!(newest(&cluster, "sh/1"), "sh/1");
+            admin.ok(line);
+        }
+    }
+}
+
+#[test]
+fn a_job_may_be_given_versions_in_any_order() {
+    let (cluster, first) = with_a_first_version("admin");
+    let admin = cluster.admin();
+    shell(&cluster, "echo fixed > reel/sh/1");
+    admin.ok(&format!("{SHARE} --wait"));
+    let second = admin.ok("grant reel --to admin --path sh --reads 99");
+    for (frame, cap) in [(3, second), (4, first)] {
+        shell(&cluster, "rm -rf job/sh");
+        admin.ok(&format!("get {cap} job"));
+        shell(&cluster, &format!("echo {frame} > job/sh/{frame}"));
+        admin.ok("share job --name reel --path sh --keep-deleted --wait");
+    }
+    assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4", "fixed"]);
+}
+
+#[test]
+fn a_whole_earlier_version_brings_back_no_deleted_file_unless_that_is_named() {
+    let (cluster, _) = with_a_first_version("admin");
+    let admin = cluster.admin();
+    let cap = admin.ok("grant reel --to admin --reads 99");
+    shell(&cluster, "rm reel/b reel/c");
+    admin.ok(&format!("{SHARE} --wait"));
+    let told = admin.refused(2, &format!("get {cap} reel"));
+    assert!(told.contains("2 files") && told.contains("--path"), "{told}");
+    admin.ok(SHARE);
+    assert_eq!(names(&cluster, ""), "a sh/");
+    admin.ok(&format!("get {cap} elsewhere"));
+    admin.ok(&format!("get {cap} reel --path b"));
+    admin.ok(SHARE);
+    assert_eq!(names(&cluster, ""), "a b sh/");
+}
+
+#[test]
+fn a_copy_of_a_deleted_file_is_still_held_after_the_folder_has_caught_up() {
+    let (cluster, _) = with_a_first_version("admin");
+    let (admin, line) = (cluster.admin(), "share laptop --name reel");
+    let fetch = || {
+        admin.ok(&format!("get {} laptop --delete", admin.ok("grant reel --to admin --reads 99")))
+    };
+    fetch();
+    shell(&cluster, "rm reel/b; cp laptop/b laptop/copy");
+    admin.ok(&format!("{SHARE} --wait"));
+    for _ in 0..3 {
+        let Ran { code, stderr: told, .. } = admin.run(line);
+        assert!(code == 2 && told.contains("did not publish `copy`"), "{told}");
+        assert_eq!(names(&cluster, ""), "a c sh/");
+        shell(&cluster, "rm -f laptop/b");
+    }
+    admin.ok(&format!("{line} --allow-revert --path copy"));
+    admin.ok(line);
+    assert_eq!(names(&cluster, ""), "a c copy sh/");
+}
+
+#[test]
 fn the_advice_for_a_folder_under_the_wrong_name_does_not_expose_it() {
     let (cluster, _) = with_a_first_version("admin");
     shell(&cluster, "mkdir rival; echo secret > rival/bid");

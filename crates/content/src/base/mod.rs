@@ -131,6 +131,11 @@ impl Recorded {
         Self { had, ..Self::default() }
     }
 
+    /// For a copy of a deleted file, which no version has had under this name.
+    pub fn of_held_copy(had: Option<State>) -> Self {
+        Self { standing: Standing::Former, ..Self::settled(had) }
+    }
+
     /// Whether version `seen_in` of this group is known to have `had`.
     pub fn is_settled(&self) -> bool {
         self.noted.is_none() && matches!(self.standing, Standing::Sure | Standing::Fetched)

@@ -1,5 +1,6 @@
 //! Notes in a folder's record what has been fetched into the folder.
 
+use std::collections::HashSet;
 use std::io;
 
 use countdown_model::{Hash, Scope, SharePath};
@@ -29,6 +30,22 @@ impl Record {
         let rows = self.read_as_it_is(scope)?.1.into_iter();
         let rows = rows.filter(|(_, it)| !it.is_former() && it.standing != Standing::Lapsed);
         Ok(rows.filter(|(_, it)| State::content(it.had).is_some()).map(|it| it.0).collect())
+    }
+
+    /// The paths that a main folder has deleted since the version that is being fetched, if that is known to
+    /// be an earlier one. `share` would publish them again.
+    pub fn deleted_since(&self) -> io::Result<HashSet<SharePath>> {
+        let mut deleted = HashSet::new();
+        let is_main = || self.head().is_ok_and(|head| head.last.is_some() && head.is_main);
+        if let Some(number) = self.earlier.filter(|_| is_main()) {
+            self.any(|path, row| {
+                if row.noted.unwrap_or(row.had).is_none() && row.seen_in > number {
+                    deleted.insert(path.clone());
+                }
+                false
+            })?;
+        }
+        Ok(deleted)
     }
 
     /// Call it before a fetch changes the folder. If the fetch is killed, no other group can then take its
@@ -102,12 +119,17 @@ impl Record {
             if fetched.had.is_none() || before.standing == Standing::Unsure {
                 continue;
             }
-            match self.earlier {
+            // A job notes only its own work, for `share` to ask whether that is to be undone.
+            let is_own_work = is_known && before.standing == Standing::Sure;
+            if is_a_jobs && !(is_own_work && fetched.standing == Standing::Fetched) {
+                continue;
+            }
+            match self.earlier.filter(|_| !is_a_jobs) {
                 Some(number) if has_seen_later || before.seen_in > number => {
                     *fetched = Recorded { noted: Some(fetched.had), ..before };
                 }
                 // A mere holder is not told. It has gone back if the share still has what the folder had.
-                None if is_shared && (is_known || head.is_main) => {
+                None if is_shared => {
                     fetched.noted = Some(before.noted.unwrap_or(before.had));
                     if before.standing == Standing::Sure {
                         fetched.seen_in = before.seen_in;

@@ -150,6 +150,8 @@ impl Library {
             kept.extend(unchanged);
             if options.overlay.is_none() {
                 comparison.hold_rotten_files((&run, &scan));
+                comparison.hold_a_jobs_earlier_takes();
+                comparison.set_held_files_aside();
                 comparison.review_losses((&run, &scan), &only, newest)?;
                 comparison.add_renames((&run, &scan), &only, newest)?;
                 comparison.add_superseded_files((&run, &scan), newest)?;

@@ -92,7 +92,7 @@ pub enum Hold {
     Lost,
     /// A file or link has taken the name of a folder that has such files.
     InPlaceOfLost,
-    /// The folder has an earlier take than the share, and was shared for nothing else.
+    /// The folder has an earlier take than the share, and may have been shared to put that back.
     Outdated,
     /// It has other bytes, though only its name, mode or owner seems to have changed.
     Rotten,

@@ -121,6 +121,9 @@ impl Comparison<'_> {
                 rows.insert(path.clone(), Recorded::default());
             }
         }
+        for (path, _) in self.held.iter().filter(|it| *it.1 == Hold::CopyOfDeleted) {
+            rows.insert(path.clone(), Recorded::of_held_copy(self.paths[path].folder));
+        }
         rows
     }
 

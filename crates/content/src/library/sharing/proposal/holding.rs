@@ -27,6 +27,19 @@ impl Comparison<'_> {
         paths.iter().any(|it| self.paths[it].newest.is_some())
     }
 
+    /// A job that fetches an earlier version over its own work may mean to go back, or just to begin its next task.
+    pub fn hold_a_jobs_earlier_takes(&mut self) {
+        if !self.is_a_jobs() || self.publishing.allowed.revert {
+            return;
+        }
+        for (path, Sides { recorded, folder, newest, .. }) in &self.paths {
+            let is_as_fetched = recorded.standing == Standing::Fetched && *folder == recorded.had;
+            if is_as_fetched && folder != newest && recorded.noted == Some(*newest) {
+                self.held.insert(path.clone(), Hold::Outdated);
+            }
+        }
+    }
+
     /// A write moves a file's date, unless a tool puts that back. Then only its time of change tells an edit
     /// from rot, and a new name, mode or owner moves that too.
     pub fn hold_rotten_files(&mut self, (run, scan): (&Run, &Scan)) {
@@ -58,7 +71,6 @@ impl Comparison<'_> {
         let above = above.filter(|it| self.paths.get(it).is_some_and(Sides::is_lost));
         let above = Vec::from_iter(above.map(|it| (it, Hold::NameOfRotten)));
         self.held.extend(above);
-        self.set_held_files_aside();
     }
 
     /// To be behind is ordinary. But an item of `only` that has just earlier takes, or just what was fetched

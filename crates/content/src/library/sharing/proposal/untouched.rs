@@ -1,5 +1,6 @@
 //! Tells which of a record's files are still in the folder, with no sign of having been written again.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -38,17 +39,25 @@ impl Comparison<'_> {
                     .push(path);
             }
         }
+        // On a disk that keeps no time of birth, only the inode tells a renamed file from a copy.
+        let inodes = LazyCell::new(|| {
+            let copies =
+                lost.values().flatten().filter_map(|it| last.as_ref()?.copy_of(it).ok()?);
+            HashSet::<_>::from_iter(copies.filter_map(|it| Some(it.spot.inode?.file())))
+        });
         let (recorded_at, mut new_names) = (self.record.written_at(), HashMap::<_, usize>::new());
         for item in scan.items() {
             let sides = self.paths.get(&item.path).filter(|it| it.folder != it.base());
             let Some(content) = sides.and_then(|it| State::content(it.folder)) else { continue };
             let file = (content, Some(item.status.modified));
             if lost.contains_key(&file)
-                && is_no_later_copy(&run.folder, item.on_disk(), recorded_at) != Some(false)
+                && is_no_later_copy(&run.folder, item.on_disk(), recorded_at)
+                    .unwrap_or_else(|| inodes.contains(&item.status.inode.file()))
             {
                 *new_names.entry(file).or_default() += 1;
             }
         }
+        drop(inodes);
         lost.retain(|file, paths| new_names.get(file).is_some_and(|it| *it >= paths.len()));
         lost.into_values().flatten().cloned().collect()
     }

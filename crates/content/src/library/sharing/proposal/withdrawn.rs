@@ -93,7 +93,10 @@ impl Comparison<'_> {
         drop(older);
         for (path, sides) in self.paths.iter_mut().filter(|it| is_added(it.1)) {
             let Some(content) = State::content(sides.folder) else { continue };
-            if copied.contains(&content) && !self.publishing.allowed.revert {
+            // The question outlasts the deleted file, which the folder loses when it catches up.
+            let was_held = added.contains_key(&content)
+                && self.former.get(path) == Some(&Recorded::of_held_copy(sides.folder));
+            if (was_held || copied.contains(&content)) && !self.publishing.allowed.revert {
                 self.held.insert(path.clone(), Hold::CopyOfDeleted);
             }
             sides.is_withdrawn |= withdrawn.contains(&content);
