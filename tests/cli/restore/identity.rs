@@ -98,6 +98,34 @@ fn a_file_that_release_0_6_fetched_from_an_unknown_share_is_renamed_and_named() 
 }
 
 #[test]
+fn adopting_renames_no_file_that_release_0_6_recorded_for_another_share() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 166);
+    let (admin, reader) = (sandbox.device("admin"), group.admit("reader"));
+    let get =
+        |share| format!("get {} copy", admin.ok(&format!("grant {share} --to reader --reads 99")));
+    let share_both = || ["reel", "kit"].map(|it| admin.ok(&format!("share {it} --name {it}")));
+    write(sandbox.path("reel/plate"), "plate");
+    write(sandbox.path("kit/font"), "font");
+    share_both();
+    let serving = admin.start("serve");
+    reader.ok(&get("reel"));
+    shell(&sandbox, &format!("cp -a {}/cache/copies of-reel", reader.home.display()));
+    reader.ok(&get("kit"));
+    drop(serving);
+    // As that release leaves it: no labels, and no search for the second share's listings.
+    let cache = reader.home.join("cache").display().to_string();
+    shell(&sandbox, &format!("rm -r {cache}/labels {cache}/copies; mv of-reel {cache}/copies"));
+    group.back_up();
+
+    group.restore("", &[&reader]);
+    let _serving = admin.start("serve");
+    share_both();
+    reader.ok(&format!("{} --delete --adopt", get("kit")));
+    shell(&sandbox, "ls copy/plate copy/font");
+}
+
+#[test]
 fn a_mirror_does_not_serve_a_lost_share_to_a_device_that_gets_its_creators_name() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 181);

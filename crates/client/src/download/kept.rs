@@ -1,5 +1,6 @@
 //! A user's copy, which is brought from version to version and never costs them their own work.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
@@ -20,7 +21,7 @@ use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
 use super::known::{Changed, Known};
 use super::later::LaterCheck;
-use super::marks::{Identity, Mark};
+use super::marks::{Claim, Identity, Mark};
 use super::options::{Changes, FindSpared, Kept};
 use super::record::{Place, Record};
 use super::reuse::{LocalCopy, copy_all};
@@ -194,9 +195,16 @@ impl KeptCopy {
             return Ok(());
         }
         let share = self.share(version).await?;
-        let marks = version.earlier_marks(&self.destination, &self.known.scope, share).await?;
+        let mut marks = version.earlier_marks(&self.destination, &self.known.scope, share).await?;
         blocking(move || {
             let mut record = record.lock();
+            let others = LazyCell::new(|| record.of_other_shares());
+            let is_another_shares = |(path, mark): &(SharePath, Mark)| {
+                *mark == mark.unlabelled()
+                    && others.claim(Place::of(path, false), *mark, Identity::default())
+                        >= Claim::Found
+            };
+            marks.retain(|it| !is_another_shares(it));
             marks.iter().for_each(|(path, mark)| record.add(Place::of(path, false), *mark));
             record.add(top, Mark::SEARCHED);
             // Whatever needs the record tries again.

@@ -133,6 +133,24 @@ impl Record {
         }
     }
 
+    /// What the records of other shares have of this folder, in memory.
+    pub fn of_other_shares(&self) -> Self {
+        let mut others = Self::default();
+        let Some(Log { path: own, header, .. }) = &self.log else { return others };
+        let folder = |path: &Path| Some(path.file_name()?.to_str()?.split_once('-')?.0.to_owned());
+        let is_another =
+            |it: &PathBuf| folder(it) == folder(own) && it.file_stem() != own.file_stem();
+        let all = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
+        for path in all.map(|it| it.path()).filter(is_another) {
+            let mut marks = Marks::default();
+            Log { path, header: header.clone(), read: None }.read_on(&mut marks, false).ok();
+            for (place, mark) in marks.all.into_keys() {
+                others.marks.apply((ADD, place, mark));
+            }
+        }
+        others
+    }
+
     /// The device's cache, in which the records have a folder.
     pub fn cache_dir(&self) -> Option<PathBuf> {
         Some(self.log.as_ref()?.path.parent()?.parent()?.into())
