@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use countdown_mirror::is_a_mirrors_own;
+use countdown_mirror::{LastPublished, is_a_mirrors_own};
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
 use super::inspect::brief;
 use super::scope::not_an_owner;
-use super::share::{PublishingTurn, settle_deliveries, shared_folders};
+use super::share::{PublishingTurn, settle_deliveries};
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::reach;
@@ -82,7 +82,7 @@ impl Receive {
         let (home, name) = (&context.home, &self.share);
         let earlier = countdown_receiver::areas(client, home)?.remove(name).map(|area| area.top);
         let (library, group) = (context.library()?, client.group().roster().group);
-        let mut shared = shared_folders(home, name);
+        let mut shared = LastPublished::of(home, name).folders();
         shared.retain(|folder| library.has_record(name, folder, group));
         let only = if shared.len() == 1 { shared.pop_first() } else { None };
         let Some(folder) = self.folder.clone().or(earlier).or(only) else {

@@ -3,15 +3,17 @@
 //! Each home notes the last version that it published. Only that device tells the group of it, and only as an
 //! owner. What a device has merely mirrored can raise a question, and never becomes the newest version.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::group::Endpoint;
-use countdown_model::lineage::Published;
+use countdown_model::lineage::{Published, Recorded};
 use countdown_model::upkeep::{FromMirror, LastWork, Upkeep};
 use countdown_model::{Name, Refusal, ShareId};
 use countdown_wire::Home;
@@ -26,7 +28,7 @@ use crate::{ShareRecords, blocking};
 const ROOTS_KEPT: usize = 1_024;
 const PEERS_ASKED_AT_ONCE: usize = 64;
 
-/// A home's note of its last publication of one share. Its methods wait for the disk.
+/// A home's note of its last publication of one share, and of the folders that it has shared. Its methods wait for the disk.
 #[derive(Clone, Copy)]
 pub struct LastPublished<'a> {
     home: &'a Home,
@@ -40,6 +42,11 @@ struct Note {
     made: Vec<u64>,
     /// The inode and time of birth of the note's own file, which a copy has not.
     identity: (u64, u64),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Folders {
+    folders: BTreeSet<PathBuf>,
 }
 
 impl<'a> LastPublished<'a> {
@@ -63,6 +70,22 @@ impl<'a> LastPublished<'a> {
         })
     }
 
+    /// So that `receive` need not be told the folder. After a failure it asks.
+    pub fn note_folder(self, folder: &Path) {
+        let mut folders = self.folders();
+        if folder.canonicalize().is_ok_and(|folder| folders.insert(folder)) {
+            self.home.save(&self.folders_file(), &Folders { folders }).ok();
+        }
+    }
+
+    /// Only those that are still there.
+    pub fn folders(self) -> BTreeSet<PathBuf> {
+        let stored = self.home.load(&self.folders_file()).ok().flatten();
+        let Folders { mut folders } = stored.unwrap_or_default();
+        folders.retain(|folder| folder.is_dir());
+        folders
+    }
+
     /// For the share with this `id`.
     pub fn tell(self, library: &Library, id: ShareId) -> Result<LastWork, Refusal> {
         // A store may be later than its home.
@@ -76,7 +99,14 @@ impl<'a> LastPublished<'a> {
             return Ok(LastWork { newest, ..LastWork::default() });
         };
         let is_served = library.catalog(id, published.version.root).is_ok();
-        Ok(LastWork { published: Some(published), is_served, is_original, made, newest })
+        let recorded = self.folders().into_iter().filter_map(|folder| {
+            let last = library.last_shared(self.share, &folder)?;
+            Some(Recorded { history: last.history, patterns: last.patterns })
+        });
+        let mut folders = Vec::from_iter(BTreeSet::from_iter(recorded));
+        // The note answers for every earlier version.
+        folders.retain(|it| !published.follows(&it.history));
+        Ok(LastWork { published: Some(published), is_served, is_original, made, newest, folders })
     }
 
     /// Has the group take that version up, with this device as its publisher.
@@ -102,6 +132,10 @@ impl<'a> LastPublished<'a> {
 
     fn file(self) -> String {
         format!("last-version-{}.json", self.share)
+    }
+
+    fn folders_file(self) -> String {
+        format!("folders-{}.json", self.share)
     }
 }
 

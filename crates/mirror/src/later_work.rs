@@ -140,8 +140,7 @@ pub(crate) async fn require_not_ahead(
     }
     Err(Refusal::Unavailable(format!(
         "it holds a version that the restored group does not know, which may be later work; \
-         share the latest files again, or with --allow-revert what `countdown mirror export {share} \
-         DEST` writes on that mirror"
+         have an owner repeat its usual `share` of `{share}`, which takes that work up or says what to do"
     )))
 }
 

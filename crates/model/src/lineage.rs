@@ -26,6 +26,14 @@ pub struct Published {
     pub resumed: u64,
 }
 
+/// What a folder records of the last version that was published from it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recorded {
+    pub history: Vec<(GroupId, u64)>,
+    /// The share's `--exclude` patterns.
+    pub patterns: Vec<String>,
+}
+
 impl Published {
     pub fn number(&self) -> u64 {
         self.history.last().map_or(0, |it| it.1)

@@ -76,6 +76,8 @@ pub struct LastWork {
     pub is_original: bool,
     /// The [short](Self::short) roots of its last publications.
     pub made: Vec<u64>,
+    /// What each folder that it has shared records of its last publication. A folder can be later than its home.
+    pub folders: Vec<crate::lineage::Recorded>,
 }
 
 impl LastWork {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
-use countdown_model::lineage::{Published, descends};
+use countdown_model::lineage::{Published, Recorded, descends};
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::LastWork;
 use countdown_model::{Hash, Name, Refusal};
@@ -50,9 +50,16 @@ impl Answers<'_> {
     /// The share is `now` as they have left it, and the group lists the versions `kept`.
     pub fn heard(&self, now: &ShareView, basis: &Basis, kept: &[Hash]) -> Heard {
         let is_known = |it: &Published| descends(&now.ancestors, &it.history);
+        let patterns = Vec::from_iter(basis.excludes.iter().flat_map(|it| &it.patterns));
+        let is_news = |folder: &Recorded| {
+            let is_newest = folder.history.last().is_some_and(|it| it.1 == now.number);
+            !descends(&now.ancestors, &folder.history)
+                || (is_newest && folder.patterns.iter().any(|it| !patterns.contains(&it)))
+        };
         let has_no_more = |(owner, work): &(&Name, &LastWork)| match &work.published {
-            // A home that was put back from a copy cannot tell what its device did afterwards.
-            Some(_) if !work.is_original => false,
+            // A home that was put back from a copy cannot tell what its device did afterwards. One from a
+            // snapshot passes for the original, but its folders may know better.
+            Some(_) if !work.is_original || work.folders.iter().any(is_news) => false,
             // The excludes can change without a new version.
             Some(last) if last.number() == now.number => {
                 is_known(last) && basis.excludes.iter().any(|it| are_same(it, &last.excludes))

@@ -55,12 +55,15 @@ impl Share {
                 && library.unbound_catalog(&share.name, *held).is_ok();
             !(is_earlier || later == Some(*held) || root == *held)
         };
-        if let Some((device, _)) = start.heard.unexplained.iter().find(is_passed_over) {
+        let holders = Vec::from_iter(start.heard.unexplained.iter().filter(is_passed_over));
+        if let Some((device, _)) = holders.first() {
+            let options = Vec::from_iter(holders.iter().map(|it| format!("--without {}", it.0)));
             return Err(Refusal::BadInput(format!(
                 "nothing was published, as `{device}` holds a version of `{}` that no owner could hand in, \
                  and this folder may lack its work; make its publisher an owner, or share the folder that has \
-                 that work, with --allow-revert if it is this one. Add --without {device} to go on without it",
-                share.name
+                 that work, with --allow-revert if it is this one. Add {} to go on without it",
+                share.name,
+                options.join(" ")
             )));
         }
         let is_settled = |it| start.heard.complete.contains(it) || self.without.contains(it);

@@ -6,7 +6,6 @@ mod changes;
 mod deliveries;
 mod doubts;
 mod excludes;
-mod folders;
 mod hashes;
 mod hearing;
 mod ignore_texts;
@@ -39,7 +38,6 @@ use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
 
 pub use self::deliveries::Deliveries;
-pub use self::folders::shared_folders;
 pub use self::leftovers::settle_deliveries;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;

@@ -55,7 +55,7 @@ impl Share {
         if last.is_none() {
             changes::tell(proposal(&shared), &start, context.out);
             presence::forget_killed(&context.home, &self.name);
-            super::folders::remember(&context.home, &self.name, &self.folder);
+            LastPublished::of(&context.home, &self.name).note_folder(&self.folder);
         }
         // Listed within the turn, as a prune may take the version after it.
         let list = || {

@@ -122,6 +122,28 @@ fn a_home_from_a_copy_does_not_answer_for_its_devices_excludes() {
     assert!(partner.refused(2, "share job --name reel --path frame").contains("restored from"));
 }
 
+/// Hard links keep the note's inode and time of birth, as a snapshot of the disk does.
+#[test]
+fn a_home_from_a_snapshot_does_not_answer_for_a_later_exclude_that_its_folder_records() {
+    // The exclude comes with a new version, or with none.
+    for change in ["echo retake > reel/1", "true"] {
+        let sandbox = Sandbox::new();
+        let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+        drop(serving);
+        admin.ok("owners reel --add partner");
+        group.back_up();
+        let home = admin.home.display();
+        shell(&sandbox, "cp -a reel copy; echo secret > copy/budget");
+        shell(&sandbox, &format!("cp -al {home} saved; {change}"));
+        admin.ok(&format!("{FIRST} --exclude budget"));
+        shell(&sandbox, &format!("rm -r {home}; mv saved {home}"));
+
+        group.restore(" --trust-all", &[&partner]);
+        let _serving = admin.start("serve");
+        assert!(partner.refused(2, SECOND).contains("`budget` on purpose"));
+    }
+}
+
 #[test]
 fn a_version_is_not_taken_up_past_an_owner_that_the_restore_has_dropped() {
     let sandbox = Sandbox::new();
@@ -153,6 +175,24 @@ fn an_owner_that_the_backup_lacks_hands_in_its_version_once_it_is_an_owner_again
     admin.ok("owners reel --add partner");
     admin.ok(FIRST);
     assert_eq!(read(&admin, "cut"), "later");
+}
+
+#[test]
+fn one_refusal_names_every_device_to_go_on_without() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    admin.ok("mirror add reel --to partner");
+    group.back_up();
+    shell(&sandbox, "cp -a reel copy; echo later > copy/cut");
+    admin.ok(&format!("{SECOND} --wait"));
+    forget_the_note(&admin);
+    drop(serving);
+
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    let options = "--without admin --without partner";
+    assert!(admin.refused(2, FIRST).contains(options));
+    admin.ok(&format!("{FIRST} {options}"));
 }
 
 #[test]

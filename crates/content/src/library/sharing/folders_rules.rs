@@ -31,6 +31,11 @@ pub struct FoldersRules {
 }
 
 impl Library {
+    /// What the record in `folder` says of its last publication, in whichever group. It changes nothing.
+    pub fn last_shared(&self, name: &Name, folder: &Path) -> Option<LastShared> {
+        self.layout.share_dir(name).record_of(folder, GroupId::default()).head().ok()?.shared
+    }
+
     /// A record that cannot be read counts as none here. Sharing the folder then says what is wrong.
     pub fn folders_rules(
         &self,
