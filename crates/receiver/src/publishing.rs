@@ -252,6 +252,7 @@ impl Publishing {
         publisher: &dyn Publisher,
         intent: Arc<Intent>,
     ) -> Result<(), Refusal> {
+        let intent = self.in_this_group(intent).await?;
         let (store, owner, own) = (self.store.clone(), self.owner.clone(), intent.clone());
         if self.in_doubt.contains_key(&intent.id) {
             // A copy of the request may still be on its way.
@@ -279,6 +280,23 @@ impl Publishing {
         disk::wait_for(move || placing::conclude(&store, &intent, &placed, remaining))
             .await
             .and(outcome)
+    }
+
+    /// A restored group may take up the version of an intent from before the restore. Its newest version shows
+    /// that once the share has been published again, so the intent and its staged files wait until then.
+    async fn in_this_group(&self, intent: Arc<Intent>) -> Result<Arc<Intent>, Refusal> {
+        if intent.group == self.store.group {
+            return Ok(intent);
+        }
+        let share = self.client.share(self.store.area.share.clone()).await?;
+        if share.ended || share.ancestors.iter().all(|it| it.0 != intent.group) {
+            return Ok(intent);
+        }
+        if share.unconfirmed.is_some() {
+            let why = "the last one waits until an owner has shared again, after the restore";
+            return Err(Refusal::Unavailable(why.into()));
+        }
+        Ok(Arc::new(Intent { group: self.store.group, ..Intent::clone(&intent) }))
     }
 
     async fn settle_old_notes(&self) -> Result<(), Refusal> {

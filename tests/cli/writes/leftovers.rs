@@ -4,7 +4,8 @@ use std::fs;
 
 use super::faults::{inject, put_until_killed};
 use super::{kept, put};
-use crate::common::{Cluster, copy_folder, eventually, skip, write};
+use crate::common::{Cluster, Process, copy_folder, eventually, skip, write};
+use crate::random_show::faults::Grantors;
 
 const STRACE: &str = "strace, and leave to attach it";
 const SHARE: &str = "share reel --name reel";
@@ -15,9 +16,19 @@ const FILES: [&str; 2] = ["out/f", "out/g"];
 
 /// `admin` has confirmed `one` at `out/f`, and is killed at a system call of a delivery of `two` to both
 /// [`FILES`]. `peer-1` is an owner too, and `peer-2` may be a mirror. Returns the writer's capability.
-fn killed_at((call, path): (&str, &str), is_mirrored: bool) -> Option<(Cluster, String)> {
+fn killed_at(moment: (&str, &str), is_mirrored: bool) -> Option<(Cluster, String)> {
+    killed_after(|_| (), moment, is_mirrored)
+}
+
+/// The same, with something that is done `first`, before any delivery.
+fn killed_after(
+    first: fn(&Cluster),
+    (call, path): (&str, &str),
+    is_mirrored: bool,
+) -> Option<(Cluster, String)> {
     let cluster = super::receiving(2);
     cluster.admin().ok("owners reel --add peer-1");
+    first(&cluster);
     let cap = cluster.device("peer-1").ok("grant reel --to agent-1 --writes 99");
     assert_eq!(put(&cluster, &cap, "one", "out/f").code, 0);
     if is_mirrored {
@@ -123,5 +134,31 @@ fn a_backup_that_replaces_a_lost_version_has_all_of_a_delivery_or_none() {
         copy_folder(&cluster.path("reel"), &cluster.path("backup"));
         cluster.device("peer-1").ok("share backup --name reel --allow-revert --delete-unseen");
         assert_eq!(FILES.map(|it| published(&cluster, it)), expected);
+    }
+}
+
+#[test]
+fn a_restored_group_finds_all_of_a_killed_receivers_last_delivery_or_none() {
+    for (moment, expected) in [(BEFORE_THE_COMMIT, ["one", ""]), (BEHIND_THE_COMMIT, ["two"; 2])] {
+        let Some((cluster, _)) = killed_after(Grantors::back_up, moment, false) else {
+            return skip(STRACE);
+        };
+        let mut grantors = Grantors::default();
+        grantors.restore(&cluster, &["peer-1", "peer-2"]);
+        let log = fs::File::create(cluster.path("log")).unwrap();
+        let _serving = Process::start(cluster.admin().command("serve").stderr(log));
+        eventually("the receiver waits", || {
+            let log = fs::read_to_string(cluster.path("log")).ok()?;
+            log.contains("until an owner has shared again").then_some(())
+        });
+        let staged = || kept(&cluster.path("reel"), "staged").len();
+        assert_eq!(staged(), 2);
+
+        let ran = cluster.admin().once_available(SHARE);
+        assert_eq!(ran.code, 0, "{ran:?}");
+        eventually("the delivery is settled", || (staged() == 0).then_some(()));
+        assert_eq!(FILES.map(|it| on_disk(&cluster, it)), expected);
+        assert_eq!(FILES.map(|it| published(&cluster, it)), expected);
+        assert!(!cluster.admin().run(SHARE).stderr.contains("behind"));
     }
 }
