@@ -68,9 +68,9 @@ pub enum Added {
 pub async fn add(group: &Group, newcomer: Endpoint) -> Result<Added, Refusal> {
     // Brings the roster up to date. The stored one must do if there is no majority, as this may be
     // the very member that the majority lacks.
-    let no_answer = match group.query(Query::Myself).await {
+    let lacks_majority = match group.query(Query::Myself).await {
         Err(refusal) if refusal.outcome() != Outcome::Unavailable => return Err(refusal),
-        answer => answer.err(),
+        answer => answer.err() == Some(Refusal::NoMajority),
     };
     let enlist = Opening::Enlist(group.roster());
     let basis = match ask::<Result<(), Refusal>>(&**group.network(), &newcomer, enlist).await {
@@ -80,9 +80,8 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<Added, Refusal> {
         Ok(Err(refusal)) | Err(refusal) => return Err(refusal),
     };
     // Only a member can bring the majority back, so only that is worth the long wait.
-    let is_new = group.roster().members.iter().all(|it| it.device != newcomer.device);
-    if let Some(refusal) = no_answer.filter(|_| is_new) {
-        return Err(refusal);
+    if lacks_majority && group.roster().members.iter().all(|it| it.device != newcomer.device) {
+        return Err(Refusal::NoMajority);
     }
     let (adding, roster) = (group.call(Call::AddGrantor(newcomer.clone())), group.roster());
     // The others may need that member for a majority, and dial it only where it was.

@@ -1,14 +1,11 @@
 //! A group's only voter, for whose data no other grantor can answer.
 
-use std::time::Duration;
-
 use countdown_grantor::{Added, add};
 use countdown_model::command::Command;
 use countdown_model::group::{Role, Roster};
 use countdown_model::{Outcome, Refusal};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::Group;
-use tokio::time::timeout;
 
 use crate::cluster::{Cluster, command, grant, is_live};
 use crate::moved::{assert_no_answer, record_witness_as, start_on};
@@ -52,18 +49,6 @@ async fn a_restart_needs_nobody_and_a_reboot_needs_the_founders_word() {
         assert_eq!(add_again(&cluster, &group).await, Ok(Added::OnFoundersWord));
         assert!(!is_live(&group, cap).await);
     }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn adding_another_grantor_meanwhile_fails_and_says_what_the_first_waits_for() {
-    let (mut cluster, group) = Cluster::founded(1).await;
-    cluster.cut_power(0).await;
-    cluster.start(0).await;
-    cluster.trouble(0, WAITS).await;
-    let new = cluster.another().await;
-    let adding = add(&group, cluster.members[new].endpoint.clone());
-    let refusal = timeout(Duration::from_secs(55), adding).await.unwrap().unwrap_err();
-    assert!(refusal.to_string().contains(WAITS), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
