@@ -10,7 +10,7 @@ An independent test of [the take-up](taking-up-later-versions.md) and of [the so
 | Leak | [A home from a snapshot answered for a later exclude](bugs/snapshot-answers-for-a-later-exclude.md) | Fixed where its folder knows better |
 | Wrong result | [`get --adopt` renamed all files of a second share](bugs/adopt-after-a-restore-leaves-a-file.md) that release 0.6 had fetched into the folder | Fixed where that share has a record |
 | Unsafe advice | `mirror list` offered `--allow-revert` for an export of any mirror with a later version. If an owner then hands in a later one still, that undoes it | It names only the usual `share` |
-| Hang | `grantor add` of a new grantor gave no answer in 60 s while a sole voter waited. It compared the refusal with a bare `NoMajority`, and a waiting grantor adds its reason | It fails in 6 s, with that reason |
+| Hang | [`grantor add` of a new grantor gives no answer while a sole voter waits](bugs/add-waits-beside-a-sole-voter.md) | Open |
 | Needless steps | The question about a version that nobody can hand in named one holder at a time | It names the option for each |
 | Manual | A mirror that was appointed after the backup had the only copy of a job's frame. The take-up published the frame, and reads exited with 6 until `mirror add` | Step 3 says to add such mirrors again |
 
