@@ -11,7 +11,7 @@ An independent test of [Python's deliveries](a-batch-is-a-folder.md), [the put o
 | [A copy of a home ended live loans](bugs/copied-home-ends-a-live-loan.md) | Refusal | Fixed |
 | [A trim misses what the receiver's folder lacks](bugs/trim-misses-a-receiver-that-is-behind.md) | Wrong answer | Open |
 
-All came with release 0.8's changes.
+All came with release 0.8's changes. The first fix of `--trim` missed names in Unicode form NFD, which a trial of its neighbours found.
 
 ## Which files a put may leave out
 
@@ -27,6 +27,8 @@ All came with release 0.8's changes.
 - All Python tests, with the newest and the oldest fsspec, and 32 stories from release 0.6 about Python, `run` and `get --watch`.
 - A transaction raises through `simplecache`, `filecache`, `blockcache` and `dir`. The exception for Lightning and PyTorch cannot lose a file, as long as those functions write one: that file is delivered by its own clean close, or not at all.
 - Nested deliveries, a fork that outlives the block, a read-only subfolder, and a block that changes into its folder. An open SQLite database fails the delivery, and is kept.
+- Six puts in a folder that `get --watch` updated, each after a colleague's edit. A fetched folder on FUSE, and another at its path. A trim of 201 frames.
+- Two files of 40 MiB cost `put` 0.17 to 0.21 s of processor time, and release 0.7 0.17 to 0.20 s, in six runs each. The machine was too busy to compare waits.
 - A message with a line break and an escape is shown escaped, and only to owners.
 
 ## What stays

@@ -22,4 +22,4 @@ A trim is refused unless the receivers that get files take all of its frames tha
 
 ## Test
 
-The last three tests of `tests/cli/writes/retakes.rs`.
+The last four tests of `tests/cli/writes/retakes.rs`.

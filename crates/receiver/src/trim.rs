@@ -25,7 +25,9 @@ pub fn frames_to_trim(
         let Ok(frame) = ranges[0].path(ranges[0].first) else { continue };
         let spot = Spot::find(&sender.store.layout, &(&frame).into())?;
         let names = if spot.is_last { names_in(&spot.folder)? } else { Vec::new() };
-        let paths = names.iter().filter_map(|name| ranges[0].folder.join(name).ok());
+        // Parsing brings a name to the share's Unicode form.
+        let names = names.iter().filter_map(|name| name.parse::<SharePath>().ok());
+        let paths = names.filter_map(|name| ranges[0].folder.join(name.as_str()).ok());
         for path in paths.filter(|it| trim.covers(it) && scope.covers(it) && !named.contains(it)) {
             let deletion =
                 Change::new(sender.clone(), (&path).into(), Action::Delete, Replace::Any);

@@ -131,3 +131,15 @@ fn a_trim_is_refused_if_it_cannot_reach_another_receivers_frames() {
     cluster.agent(1).ok(&trim);
     assert!(frames(&cluster) == [1001] && !cluster.path("theirs/r/b.1004.exr").exists());
 }
+
+#[test]
+fn a_trim_finds_frames_in_either_unicode_form() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    let frame = |top, number| cluster.path(format!("{top}/e\u{301}/e\u{301}.{number}.exr"));
+    (1..=2).for_each(|number| write(frame("take", number), "frame"));
+    cluster.agent(1).ok(&format!("put {cap} take"));
+    fs::remove_file(frame("take", 2)).unwrap();
+    cluster.agent(1).ok(&format!("put {cap} take --trim \u{e9}/\u{e9}.%d.exr"));
+    assert_eq!([1, 2].map(|number| frame("reel", number).exists()), [true, false]);
+}
