@@ -4,7 +4,7 @@ Someone who had not built [the design](whole-deliveries.md) read the receiver, a
 
 ## What was wrong
 
-All six came with the design. Each has a test in `tests/cli/writes/hidden_files.rs`, which failed on the earlier build.
+All seven came with the design. Each has a test in `tests/cli/writes/hidden_files.rs`, which failed on the earlier build.
 
 | Story | What happened | Now |
 |---|---|---|
@@ -14,6 +14,7 @@ All six came with the design. Each has a test in `tests/cli/writes/hidden_files.
 | `Grade` and `grade` in one delivery to exFAT, or `Cut/a` and `cut/b` | Exit 0. One file kept its hidden name for good. The next `share` moved `cut/b` to `Cut/b` | Exit 2 before the commit. Twins in two deliveries go into two versions, so the second finds its name taken |
 | `put` of a folder that had taken a retake | Exit 2, for its `.countdown-replaced-...` | `put` leaves out hidden names, as `share` does |
 | A failed delivery's folder is moved, and then its writer is revoked | The staged files stayed for ever | `prune`, which walks the folder anyway, deletes them |
+| A file is staged above a folder that another delivery then makes | Its rename changed the upper folder's date, so the next repeat or `share` made a version of that alone. A test of twelve jobs failed in 6 of 9 runs | That folder gets the version's date too |
 
 ### One named file was proof of too much
 

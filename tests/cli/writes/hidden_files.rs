@@ -140,3 +140,17 @@ fn new_names_that_differ_only_in_case_are_refused_where_the_disk_takes_them_for_
     assert_eq!(ran.stdout, b"2\n2\nCut\n", "{ran:?}");
     assert_eq!(ran.stderr.matches("for one name").count(), 2, "{ran:?}");
 }
+
+#[test]
+fn a_file_that_waited_above_its_folder_leaves_a_repeat_nothing_to_publish() {
+    let cluster = receiving(0);
+    let [slow, fast] = ["2", "9"].map(|it| grant(&cluster, it));
+    assert_eq!(put(&cluster, &slow, "frame", "new/a").code, 5);
+    assert_eq!(put(&cluster, &fast, "frame", "new/b").code, 0);
+    cluster.admin().ok(&format!("top-up {slow} --writes 9"));
+    assert_eq!(put(&cluster, &slow, "frame", "new/a").code, 0);
+    let before = newest(&cluster);
+    assert_eq!(put(&cluster, &fast, "frame", "new/b").code, 0);
+    cluster.admin().ok(SHARE);
+    assert_eq!(newest(&cluster), before);
+}

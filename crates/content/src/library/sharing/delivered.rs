@@ -156,6 +156,12 @@ impl Scanner<'_> {
         }
         let status = on_disk.map(|it| Status::uncached(&self.run.tree.entry(it)?)).transpose()?;
         let (path, date) = (path.path().clone(), self.date);
+        if let Overlaid::File { staged } = overlaid
+            && let Ok(staged) = staged.parse()
+        {
+            // It may wait further up, and its rename changes that folder too.
+            self.above(&staged).folder.modified = date;
+        }
         let folder = &mut self.above(&path).folder;
         if *overlaid != Overlaid::AsItIs {
             folder.modified = date;
