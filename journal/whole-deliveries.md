@@ -50,4 +50,5 @@ Calls of the receiver, which has one mirror, counted by `strace -c` in two runs.
 
 - **A version from another owner, between a commit and its renames, left the file unserved.** The receiver took its own copies into its inventory just when the hidden name had gone and the record still had it. A copy under a hidden name now falls back to its own path wherever it is opened. Found by reading, and a test then showed it.
 - **One failing rename stopped the rest of its version**, which were other writers' files. On exFAT, a new folder with a `?` in its name was published and could never be made. Each step now fails by itself, and unusual signs are tried before the commit. Found on a real exFAT disk.
+- **A retake right behind a killed `put` was refused as taken.** A change's first look is outside the turn, and could fall between the earlier commit's rename and the log's line that makes the file the writer's own. That is now `Busy`, which costs no unit. Found by `scripts/fault-audit` on a busy machine.
 - **The second storing of a version synced every folder above the home**: 669 syncs for the ten puts. The first record serves as well after a power cut, so the second needs only its order.

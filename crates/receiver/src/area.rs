@@ -19,7 +19,7 @@ use crate::log::Log;
 
 const RECEIVED: &str = ".received";
 
-/// One device's area for one share. Only [`Self::make`] makes it, so a missing disk shows.
+/// One device's area for one share. Only `make` makes it, so a missing disk shows.
 #[derive(Clone, Debug)]
 pub struct Area {
     /// The shared folder.

@@ -152,9 +152,14 @@ impl Change {
         let (sender, path) = (self.sender.clone(), self.path.path().clone());
         let (store, cap) = (&sender.store, sender.writer.cap);
         require_disks(&*sender.owner, store, [(path.clone(), self.action)])?;
+        let written = store.log.notes().written_by(sender.author, &path);
+        let without_bytes = |this: &Self, judged: Judged, permit| {
+            let is_early = judged.verdict == Verdict::Conflict && this.is_overtaken(written)?;
+            Ok(if is_early { Err(Stop::Busy) } else { this.without_bytes(&judged, permit) })
+        };
         let Action::Write(content) = self.action else {
             let judged = self.judge()?;
-            return Ok(self.without_bytes(&judged, permit));
+            return without_bytes(self, judged, permit);
         };
         let name = staged_name(cap, &path, content);
         let Some(lock) = store.staged.try_lock(&name) else { return Ok(Err(Stop::Busy)) };
@@ -168,7 +173,7 @@ impl Change {
         let judged = self.judge_at(spot)?;
         let permit = match permit {
             Ok(permit) if matches!(judged.verdict, Verdict::Create | Verdict::Replace) => permit,
-            permit => return Ok(self.without_bytes(&judged, permit)),
+            permit => return without_bytes(self, judged, permit),
         };
         self.note_staging(judged.spot.way.clone())?;
         store.layout.require_fit(&judged.spot.folder, cap)?;
@@ -183,6 +188,22 @@ impl Change {
         sender.spend(permit);
         self.note_staging(folder)?;
         Ok(Ok(Begun::Staged(staged.into())))
+    }
+
+    /// Whether an earlier delivery of the author's has named a file here, which the log did not have as its own
+    /// when it said `written`. A change's first look is outside the folder's turn.
+    fn is_overtaken(&self, written: Option<Written>) -> io::Result<bool> {
+        let (Sender { store, author, .. }, path) = (&*self.sender, self.path.path());
+        let notes = store.log.notes();
+        if notes.written_by(*author, path) != written {
+            return Ok(true);
+        }
+        let steps = notes.steps().filter(|it| it.author == Some(*author) && it.path.path() == path);
+        let Some(content) = steps.filter_map(|it| it.action.content()).last() else {
+            return Ok(false);
+        };
+        drop(notes);
+        Spot::find(&store.layout, &self.path)?.has_bytes_of(content)
     }
 
     fn without_bytes(

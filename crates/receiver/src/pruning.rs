@@ -13,7 +13,7 @@ use crate::log::Log;
 use crate::{hidden, old_areas};
 
 impl Area {
-    /// Deletes only those of the `client`'s group. See [`old_areas::all_replaced`] for `is_restored`. Returns their bytes.
+    /// Deletes only those of the `client`'s group. See `old_areas::all_replaced` for `is_restored`. Returns their bytes.
     pub async fn prune(&self, client: &Client, is_restored: bool) -> io::Result<u64> {
         if !self.exists() {
             return Ok(0);

@@ -407,3 +407,25 @@ fn a_version_that_comes_between_a_commit_and_its_names_keeps_those_files_served(
         assert_eq!(read(), b"frame", "{call}");
     }
 }
+
+#[test]
+fn a_retake_waits_for_the_file_that_its_killed_forerunner_is_still_naming() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "9");
+    let start = |take: &str| {
+        write(cluster.path("f"), take);
+        Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f --path a/f")))
+    };
+    let Some(stall) = inject(&cluster, "fsync:delay_enter=600s", Some("reel/a")) else {
+        return skip(STRACE);
+    };
+    let mut first = start("one");
+    eventually("it has its name", || cluster.path("reel/a/f").exists().then_some(()));
+    first.kill();
+    let mut second = start("two");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(stall);
+    assert_eq!(eventually("the put ends", || second.exit_code()), 0);
+    assert_eq!(published(&cluster, "a/f").unwrap(), b"two");
+    assert_eq!(served(&cluster, &cap), 1 + 2 + 2, "the folder and two takes, but not the wait");
+}
