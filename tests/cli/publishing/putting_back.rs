@@ -166,11 +166,13 @@ fn a_copy_of_a_deleted_file_is_still_held_after_the_folder_has_caught_up() {
     fetch();
     shell(&cluster, "rm reel/b; cp laptop/b laptop/copy");
     admin.ok(&format!("{SHARE} --wait"));
-    for _ in 0..3 {
+    for catches_up in [false, true, false] {
+        if catches_up {
+            fetch();
+        }
         let Ran { code, stderr: told, .. } = admin.run(line);
         assert!(code == 2 && told.contains("did not publish `copy`"), "{told}");
         assert_eq!(names(&cluster, ""), "a c sh/");
-        shell(&cluster, "rm -f laptop/b");
     }
     admin.ok(&format!("{line} --allow-revert --path copy"));
     admin.ok(line);
