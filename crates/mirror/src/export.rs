@@ -4,6 +4,7 @@
 //! to kill and to repeat, also beside `serve`.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -17,10 +18,11 @@ use countdown_wire::Home;
 use parking_lot::Mutex;
 
 use crate::copying::{self, Wanted, has_bytes, in_parts};
+use crate::disks::names_in;
 use crate::laying_out::{self, Placed, naming};
 use crate::names::{Names, Stored};
 use crate::store::{Store, is_a_mirrors_own};
-use crate::{ShareRecords, groups, local};
+use crate::{ShareRecords, groups};
 
 /// What to export.
 pub struct Export<'a> {
@@ -74,6 +76,8 @@ impl Export<'_> {
         let record = self.record(&top, manifest.root());
         deep::make_folders(&top).map_err(naming(folder)).map_err(unwritable)?;
         let top = top.canonicalize().map_err(unwritable)?;
+        // Exports into one folder take turns, where the disk has such locks.
+        let _alone = fs::File::open(&top).inspect(|it| drop(it.lock()));
         let mut all = laying_out::places(&manifest, scope, &top);
         require_nothing_else(&top, &all, scope)?;
 
@@ -87,7 +91,7 @@ impl Export<'_> {
             adopted: Store(home).all_adopted(Some(share))?,
             versions: &versions,
             takes_earlier: self.takes_earlier,
-            drafts: top.join(RECORD_FOLDER),
+            drafts: new_drafts(&top).map_err(naming(folder)).map_err(unwritable)?,
             so_far: Mutex::new(Progress { total_bytes, ..Progress::default() }),
             progress,
         };
@@ -96,7 +100,7 @@ impl Export<'_> {
             let rows = all.iter().skip(1).map(|it| (it.path.clone(), Some(it.kind.clone())));
             record.note_fetched(rows).map_err(unwritable)?;
         }
-        fs::remove_dir(&writer.drafts).ok();
+        fs::remove_dir(&writer.drafts).and_then(|()| fs::remove_dir(top.join(RECORD_FOLDER))).ok();
         laying_out::finish(&all).map_err(unwritable)?;
         let sizes = || all.iter().filter_map(|it| Some(it.kind.file()?.size));
         Ok(Exported {
@@ -126,10 +130,31 @@ impl Export<'_> {
             }
             all.extend(others.concat());
         }
+        if self.version.is_none() {
+            self.require_one_newest(&all)?;
+        }
         let first = all.iter().position(|it| self.version.is_none_or(|root| root == it.root));
         let which = if self.version.is_some() { "no such version" } else { "no version" };
         let why = format!("this device has {which} of `{}`; run this on a full mirror", self.share);
         Ok(all.split_off(first.ok_or(Refusal::NoSuchName(why))?))
+    }
+
+    /// A share may go back to an earlier version. So if the home and the store each have the other's
+    /// newest, neither is known to be the later.
+    fn require_one_newest(&self, all: &[Stored]) -> Result<(), Refusal> {
+        let in_store = Names(&Store(self.home).own_names(self.share)).versions(self.share);
+        match (all.first(), in_store.split_first()) {
+            (Some(own), Some((stored, earlier)))
+                if earlier.iter().any(|it| it.root == own.root) =>
+            {
+                Err(Refusal::BadInput(format!(
+                    "nothing was exported, as the newest version of `{}` is {} in the store and {} in \
+                     this home; name one with --version, which is the first if the home is from a backup",
+                    self.share, stored.root, own.root
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// `None` if the version's group is unknown. Rows of the wrong group would hide later work from a `share`.
@@ -156,8 +181,20 @@ fn require_nothing_else(top: &Path, all: &[Placed], scope: &Scope) -> Result<(),
         }
         Ok(other.is_none() && places.contains(place))
     };
-    deep::walk(top, visit).map_err(local)?;
+    deep::walk(top, visit).map_err(naming(top)).map_err(unwritable)?;
     other.map_or(Ok(()), |it| Err(bad(&it, "is not in that version; export into an empty folder")))
+}
+
+/// A folder for drafts that no other export uses, even one on another machine: it could put its own bytes
+/// under a name between the hashing and the rename. What earlier exports have left goes.
+fn new_drafts(top: &Path) -> io::Result<PathBuf> {
+    let folder = top.join(RECORD_FOLDER);
+    fs::create_dir_all(&folder)?;
+    for name in names_in(&folder)?.iter().filter(|it| it.starts_with(copying::DRAFT)) {
+        copying::remove(&folder.join(name))?;
+    }
+    let drafts = folder.join(format!("{}-{:x}", copying::DRAFT, RandomState::new().hash_one(())));
+    fs::create_dir(&drafts).map(|()| drafts)
 }
 
 struct Writer<'a> {
@@ -177,7 +214,6 @@ impl Writer<'_> {
     /// Leaves in `all` what the folder then has.
     fn write(&self, all: &mut Vec<Placed>) -> io::Result<Vec<Lost>> {
         laying_out::make_all_but_files(all)?;
-        fs::create_dir_all(&self.drafts)?;
         let files = all.iter().enumerate().filter_map(|(index, it)| Some((index, it.kind.file()?)));
         let lacking = self.write_files(all, &Vec::from_iter(files))?;
         self.take_earlier(all, lacking)

@@ -59,7 +59,7 @@ fn note_lost(Lost { path, earlier_take }: &Lost, takes_earlier: bool, out: Outpu
         Some(root) if takes_earlier => {
             format!("`{path}` is the earlier take of version {root:.16}")
         }
-        Some(root) => format!("`{path}` is missing; version {root:.16} has an earlier take"),
+        Some(root) => format!("`{path}` is missing; version {root} has an earlier take"),
         None => format!("`{path}` is missing"),
     });
 }
@@ -75,9 +75,7 @@ fn require_all(Exported { lost, last_whole, .. }: &Exported, takes_earlier: bool
     if takes > 0 && !takes_earlier {
         why += &format!("; add --earlier-takes for {}", counted(takes, "earlier take"));
     }
-    why += &match last_whole {
-        Some(root) => format!("; it last completed --version {root}"),
-        None => "; if it mirrors only some paths, name them with --path".into(),
-    };
+    why += "; if it mirrors only some paths, name them with --path";
+    why.extend(last_whole.map(|root| format!("; it last completed --version {root}")));
     bail!(Refusal::Unavailable(why))
 }

@@ -22,7 +22,7 @@ fn equal_files_are_separate_in_an_export_that_needs_no_other_device() {
     assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
     shell(
         &cluster,
-        &format!("! ls {STORE}/newest; grep -q 'mirror export' {STORE}/where-is-newest.txt"),
+        &format!("test ! -e {STORE}/newest; grep -q 'mirror export' {STORE}/where-is-newest.txt"),
     );
 }
 
@@ -38,6 +38,41 @@ fn the_disk_of_a_store_is_enough_for_an_export() {
         "mv homes/peer-1/mirrors disk; mkdir homes/new; ln -s $PWD/disk homes/new/mirrors",
     );
     assert_same_folders(&cluster.path("reel"), &cluster.export("new", "reel"));
+}
+
+#[test]
+fn a_home_from_a_backup_does_not_export_a_version_that_was_since_undone() {
+    let cluster = mirrored(&[("cut", 10)]);
+    let admin = cluster.admin();
+    let first = admin.json("versions reel")[0]["version"].take();
+    shell(&cluster, "cp -p reel/cut good; echo bad > reel/cut");
+    admin.ok("share reel --name reel --wait");
+    cluster.stop("peer-1");
+    shell(&cluster, "mv homes/peer-1/mirrors disk; ln -s $PWD/disk homes/peer-1/mirrors");
+    shell(&cluster, "cp -a homes/peer-1 homes/old; cp -p good reel/cut");
+    cluster.restart("peer-1");
+    assert_eq!(admin.json("share reel --name reel --wait --allow-revert")["version"], first);
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
+
+    let (first, refusal) =
+        (first.as_str().unwrap(), cluster.device("old").refused(2, "mirror export reel back"));
+    assert!(refusal.contains(&format!("{first} in the store")), "{refusal}");
+    let exported = cluster.export("old", &format!("reel --version {first}"));
+    assert_same_folders(&cluster.path("reel"), &exported);
+}
+
+#[test]
+fn exports_into_one_folder_at_once_give_each_file_its_own_bytes() {
+    let names = Vec::from_iter((0..200).map(|it| format!("{}/{it}", ["a", "b"][it % 2])));
+    let cluster = mirrored(&Vec::from_iter(names.iter().map(|it| (it.as_str(), 50_000))));
+    std::thread::scope(|threads| {
+        for paths in [" --path a", " --path b", ""] {
+            let mirror = cluster.device("peer-1");
+            threads.spawn(move || mirror.ok(&format!("mirror export reel back{paths}")));
+        }
+    });
+    assert_same_folders(&cluster.path("reel"), &cluster.path("back"));
+    assert_eq!(shell(&cluster, "find back -name '*draft*'"), "");
 }
 
 #[test]
