@@ -377,9 +377,9 @@ def mirror(bench):
         folder = bench.input(name)
         bench.share(folder)
         bench.run("admin", "mirror", "add", name, "--to", "peer-1", label=f"{label}: mirror add")
-        bench.run("peer-1", "mirror", "export", name, "exported")
-        run("diff", "-r", "-x", ".countdown", folder, "exported")
-        free_space("exported")
+        bench.run("peer-1", "mirror", "export", name, f"exported-{name}")
+        run("diff", "-r", "-x", ".countdown", folder, f"exported-{name}")
+        free_space(f"exported-{name}")
     bench.memory("mirror", "peer-1")
 
 
