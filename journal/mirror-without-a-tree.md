@@ -9,7 +9,7 @@ Beside its objects a mirror kept `newest`, a tree of hard links, for a takeover.
 
 ## The rule
 
-A store has objects and manifests. `mirror export` writes separate files and a record from them, with no other device. No ordinary mount of a store looks like the share, so `unshare` no longer compares a folder's files with the stores'.
+A store has objects and manifests. `mirror export` writes separate files and a record from them, with no other device. No ordinary mount of a store looks like the share, so `unshare` no longer compares a folder's files with the stores'. The plan also had it count folders on FUSE mounts. That was built, and [taken back](mirrors-under-test.md).
 
 ## What the plan had missed
 
@@ -40,8 +40,7 @@ The tree showed an earlier take of a lost file in silence. An export leaves the 
 
 ## What is left
 
-- [rclone's cache of a gateway](bugs/unshare-counts-a-cache-of-a-gateway.md) counted as a copy, and is refused again. Another client's would count, if it held the whole share for 3 s after the revocation.
-- So would a filesystem that is written to show a store's objects under their names. A mount of a single object is refused.
+- [A true copy on sshfs](bugs/unshare-refuses-a-copy-on-sshfs.md) still needs `--last-copy`, as nothing tells it from [a cache of the share](bugs/unshare-counts-a-cache-of-a-gateway.md).
 - The tree was a second name for each object, so deleting `countdown-objects` by hand lost nothing. Now the mirror fetches those files again.
 
 ## Cost

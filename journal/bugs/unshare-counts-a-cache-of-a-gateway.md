@@ -16,7 +16,11 @@ An owner has lost its folder, and shares an `rclone mount --vfs-cache-mode full`
 
 ## Fix
 
-rclone gives a remote that has no size exactly 1 PiB, and a mount of that size does not count. So a true copy on such a remote, as on S3, still needs `--last-copy`, as in release 0.7. Another client that keeps a whole gateway in its cache, as davfs2 may, would still count. That was not tried.
+No folder on a FUSE mount counts, unless that lies on a block device or names a local folder that counts. The revocation and the second hashing are gone. The cost is that [a true copy there needs `--last-copy`](unshare-refuses-a-copy-on-sshfs.md).
+
+## Tried before
+
+rclone gives a remote that has no size exactly 1 PiB, so 9158d37c refused a mount of that size. With `--vfs-disk-space-total-size` the last copy went again, also when sshfs showed that mount.
 
 ## Test
 

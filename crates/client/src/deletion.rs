@@ -4,7 +4,6 @@
 //! given from here, or find for themselves.
 
 use std::ops::ControlFlow;
-use std::time::Duration;
 
 use countdown_content::{Library, STORES};
 use countdown_model::command::{Command, Receipt};
@@ -16,9 +15,6 @@ use countdown_model::{Name, Refusal, Scope};
 use futures::future::join_all;
 
 use crate::Client;
-
-/// Mounts and gateways drop what they have cached within about a second of a revocation.
-const CACHES_DROPPED: Duration = Duration::from_secs(3);
 
 /// What an owner asks to have deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +35,6 @@ pub struct Cleared {
     leave: Leave,
     /// The mirrors that get no leave, as the copy that was found is theirs.
     keepers: Vec<Name>,
-    /// The capabilities that the check has revoked.
-    revoked: u64,
 }
 
 impl Deletion {
@@ -58,7 +52,7 @@ impl Cleared {
             Deletion::Prune { .. } => Leave::LastCopy,
             Deletion::Unshare { .. } => Leave::Everything,
         };
-        Self { share, deletion, as_of: u64::MAX, leave, keepers: Vec::new(), revoked: 0 }
+        Self { share, deletion, as_of: u64::MAX, leave, keepers: Vec::new() }
     }
 
     /// What devices may delete on the strength of it.
@@ -81,8 +75,7 @@ impl Client {
     }
 
     /// Looks for the copies that `deletion` would leave, and refuses if it would take the last.
-    /// For an unshare, the copy is read whole. It changes nothing, except that an unshare which is to revoke
-    /// does so first if the copy is on a mount that may be reading the share.
+    /// Changes nothing. For an unshare, the copy is read whole.
     pub async fn clear(&self, share: Name, deletion: Deletion) -> Result<Cleared, Refusal> {
         self.clear_as_of(share, deletion, u64::MAX).await
     }
@@ -104,7 +97,6 @@ impl Client {
         let publisher = mirrors.first().and_then(|it| it.publisher.clone());
         mirrors.retain(|it| !it.is_publisher);
         let copies = Copies { client: self, share: view, publisher, mirrors, myself: myself.name };
-        let mut revoked = 0;
         let (leave, keepers) = match deletion {
             // The ledger refuses these.
             _ if !copies.share.owners.contains(&copies.myself) => (Leave::None, Vec::new()),
@@ -112,9 +104,7 @@ impl Client {
                 (Leave::None, Vec::new())
             }
             Deletion::Prune { .. } => copies.after_prune(deletion, as_of).await?,
-            Deletion::Unshare { revoke } => {
-                (copies.after_unshare(revoke, &mut revoked).await?, Vec::new())
-            }
+            Deletion::Unshare { .. } => (copies.after_unshare().await?, Vec::new()),
         };
         // The check may have taken hours. The mirrors would keep such a version, but of an ended share.
         if let Leave::Outside(root) = leave
@@ -124,12 +114,12 @@ impl Client {
                 "`{share}` got a new version while its copy was checked; nothing was deleted"
             )));
         }
-        Ok(Cleared { share, deletion, as_of, leave, keepers, revoked })
+        Ok(Cleared { share, deletion, as_of, leave, keepers })
     }
 
     /// Makes the request, and sets the mirrors that are serving to work. The receipt is an unshare's.
     pub async fn delete(&self, cleared: &Cleared) -> Result<Receipt, Refusal> {
-        let Cleared { share, deletion, as_of, leave, keepers, revoked } = cleared;
+        let Cleared { share, deletion, as_of, leave, keepers } = cleared;
         let receipt = match *deletion {
             Deletion::Prune { keep } => {
                 self.plain(Command::PruneAsOf { share: share.clone(), keep, newest: *as_of })
@@ -137,9 +127,7 @@ impl Client {
                 Receipt::default()
             }
             Deletion::Unshare { revoke } => {
-                let receipt =
-                    self.revoking(Command::Unshare { share: share.clone(), revoke }).await?;
-                Receipt { revoked: receipt.revoked + revoked, ..receipt }
+                self.revoking(Command::Unshare { share: share.clone(), revoke }).await?
             }
         };
         // A mirror that misses this finds the request in the ledger, and makes its own check.
@@ -247,39 +235,21 @@ impl Copies<'_> {
     }
 
     /// The publisher's folder counts, or one that a mirror has adopted.
-    async fn after_unshare(&self, revoke: bool, revoked: &mut u64) -> Result<Leave, Refusal> {
+    async fn after_unshare(&self) -> Result<Leave, Refusal> {
         if self.mirrors.is_empty() && !self.publisher_may_have_store().await {
             return Ok(Leave::None);
         }
-        let peer = self.mirrors.first().map_or(&self.share.publisher, |it| &it.peer);
-        let is_sure = self.find_outside().await.map_err(|lack| self.last_copy(peer, &lack))?;
-        // Without `revoke`, the ledger refuses while a grant is live.
-        if !is_sure && revoke {
-            let (share, all) = (self.share.name.clone(), Scope::everything());
-            *revoked = self.client.revoke_share(share, all).await?.revoked;
-            if *revoked > 0 {
-                tokio::time::sleep(CACHES_DROPPED).await;
-                let refuse =
-                    |lack| self.last_copy(peer, &format!("{lack} now that all grants are revoked"));
-                self.find_outside().await.map_err(refuse)?;
-            }
-        }
-        Ok(Leave::Outside(self.share.newest.root))
-    }
-
-    /// False if the copy counts only with no live grant. The error is about the publisher's.
-    async fn find_outside(&self) -> Result<bool, String> {
-        let check = Check::Outside { root: self.share.newest.root };
-        let lack = match self.at_publisher(check.clone()).await {
-            Ok(marks) => return Ok(marks.is_empty()),
-            Err(lack) => lack,
+        let root = self.share.newest.root;
+        let Err(lack) = self.at_publisher(Check::Outside { root }).await else {
+            return Ok(Leave::Outside(root));
         };
         for mirror in &self.mirrors {
-            if let Ok(Some(marks)) = self.at_mirror(mirror, check.clone()).await {
-                return Ok(marks.is_empty());
+            if let Ok(Some(_)) = self.at_mirror(mirror, Check::Outside { root }).await {
+                return Ok(Leave::Outside(root));
             }
         }
-        Err(lack)
+        let peer = self.mirrors.first().map_or(&self.share.publisher, |it| &it.peer);
+        Err(self.last_copy(peer, &lack))
     }
 
     fn stores(&self) -> Vec<Store<'_>> {
@@ -326,10 +296,13 @@ impl Copies<'_> {
         };
         let lack = match answer {
             Ok(None) if is_outside => "no longer has the newest version's files",
-            Ok(None) => "no longer has the newest version's files as they were shared",
+            Ok(None) => {
+                "no longer has the newest version's files as they were shared, or has them on a \
+                 mount that may keep no files of its own"
+            }
             Ok(Some(_)) => {
                 "has the newest version's files, but in a mirror's store or on a mount that \
-                 keeps no files of its own"
+                 may keep no files of its own"
             }
             Err(Refusal::NoPeer) => "is not serving",
             Err(_) => "has not confirmed that it has the newest version",

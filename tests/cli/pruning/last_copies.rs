@@ -284,25 +284,67 @@ const SSHFS: &str = r#"mkfifo pipe; mkdir view
         until [ -e view/one ]; do sleep 0.1; done; }"#;
 
 #[test]
-fn unshare_counts_a_true_copy_on_a_fuse_mount_once_no_grant_is_live() {
-    for mount in ["sshfs disk", "bindfs --no-allow-other --ctime-from-mtime disk view"] {
+fn unshare_judges_a_bindfs_mount_by_the_folder_behind_it() {
+    let disguise = "--ctime-from-mtime --hide-hard-links";
+    for (behind, options, code) in
+        [("get", "", 0), ("get", disguise, 0), ("mount", "-r", 2), ("mount", disguise, 2)]
+    {
         let cluster = show();
-        cluster.grant(9);
+        let cap = cluster.admin().ok("grant reel --to admin --reads 1000");
         cluster.stop("admin");
         let script = format!(
-            r#"mv reel disk; touch disk/*/cut; {SSHFS}; {mount}; trap 'umount -l view' EXIT
-            "$@" share view --name reel --wait --settle 0 >&2
-            "$@" unshare reel >&2 || echo refused; "$@" --json unshare reel --revoke"#
+            r#"rm -r reel; mkdir disk view; "$@" {behind} {cap} disk >&2
+            trap 'umount -l view; umount -l disk || true' EXIT
+            if [ {behind} = get ]; then touch disk/*/cut; fi
+            bindfs --no-allow-other {options} disk view
+            "$@" share view --name reel --wait --settle 0 >&2; echo shared; "$@" unshare reel --revoke >&2"#
         );
         let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
-        let said = String::from_utf8_lossy(&ran.stdout);
-        let receipt = said.strip_prefix("refused\n").map(serde_json::from_str::<serde_json::Value>);
-        assert!(
-            ran.code == 0 && receipt.is_some_and(|it| it.unwrap()["revoked"] == 1),
-            "{mount}: {ran:?}"
-        );
-        assert!(!has(&cluster, "homes/peer-1", "one/cut"));
+        assert!(ran.code == code && ran.stdout == b"shared\n", "{behind} {options}: {ran:?}");
+        assert_eq!(has(&cluster, "homes/peer-1", "one/cut"), code == 2);
     }
+}
+
+#[test]
+fn prune_does_not_count_on_a_rotten_copy_on_sshfs() {
+    let cluster = show();
+    ["admin", "peer-1"].iter().for_each(|peer| cluster.stop(peer));
+    write(cluster.path("reel/one/cut"), noise("recut", MIB));
+    let script = format!(
+        r#"{SSHFS}; sshfs reel; trap 'umount -l view' EXIT
+        "$@" share view --name reel --allow-unmirrored --settle 0 >&2; echo shared
+        f=reel/one/cut; touch -r $f time; echo rot | dd of=$f conv=notrunc status=none; touch -r time $f
+        "$@" prune reel --keep 1 >&2"#
+    );
+    let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+    assert!(ran.stdout == b"shared\n" && ran.stderr.contains("may have the last copy"), "{ran:?}");
+}
+
+#[test]
+fn prune_frees_no_narrowed_mirror_on_the_strength_of_a_mount_of_the_share() {
+    let cluster = show();
+    let (admin, cap) = (cluster.admin(), cluster.grant(1_000));
+    let _mount = cluster.agent(1).start(&format!("mount {cap} mnt --foreground"));
+    cluster.stop("admin");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    admin.ok("share mnt --name reel --wait --settle 0");
+    admin.ok("mirror add reel --to peer-1 --path two");
+    assert!(admin.refused(6, "prune reel --keep 1").contains("may be the last copy"));
+    assert!(has(&cluster, OBJECTS, "one/cut"));
+}
+
+#[test]
+fn prune_of_a_folder_on_sshfs_needs_no_option_once_a_mirror_has_the_newest_version() {
+    let cluster = show();
+    cluster.stop("admin");
+    write(cluster.path("reel/one/cut"), noise("recut", MIB));
+    let script = format!(
+        r#"{SSHFS}; sshfs reel; "$@" serve >log 2>&1 & serve=$!; trap 'kill $serve; umount -l view' EXIT
+        until [ -s log ]; do sleep 0.1; done
+        "$@" share view --name reel --wait --settle 0 >&2; "$@" prune reel --keep 1 >&2"#
+    );
+    let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+    assert!(ran.code == 0 && !has(&cluster, OBJECTS, "one/cut"), "{ran:?}");
 }
 
 #[test]
@@ -335,20 +377,25 @@ fn unshare_does_not_count_on_a_mirrors_object_that_is_mounted_in_a_files_place()
 
 #[test]
 fn unshare_does_not_count_on_rclones_cache_of_a_gateway() {
-    let cluster = show();
-    let cap = cluster.admin().ok("grant reel --to admin --reads 1000");
-    cluster.stop("admin");
-    let script = format!(
-        r#"rm -r reel; mkdir view; "$@" gateway {cap} >url 2>log & gateway=$!
-        trap 'umount -l view; kill $gateway' EXIT; until [ -s url ]; do sleep 0.1; done
-        rclone mount --config '' --cache-dir cache --vfs-cache-mode full --webdav-vendor owncloud \
-            --webdav-url "$(head -1 url | grep -o 'http.*')" :webdav: view >log 2>&1 &
-        until [ -e view/one ]; do sleep 0.1; done; cat view/*/cut >/dev/null
-        "$@" share view --name reel --wait --settle 0 >&2; "$@" unshare reel --revoke >&2"#
-    );
-    let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
-    assert!(ran.code == 2 && ran.stderr.contains("on a mount"), "{ran:?}");
-    assert!(has(&cluster, OBJECTS, "one/cut"));
+    let sized = "--vfs-disk-space-total-size 10G";
+    for (options, shared) in [("", "mnt"), (sized, "mnt"), (sized, "view")] {
+        let cluster = show();
+        let cap = cluster.admin().ok("grant reel --to admin --reads 1000");
+        cluster.stop("admin");
+        let script = format!(
+            r#"rm -r reel; mkdir mnt; "$@" gateway {cap} >url 2>log & gateway=$!
+            trap 'umount -l view mnt; kill $gateway' EXIT; until [ -s url ]; do sleep 0.1; done
+            rclone mount --config '' --cache-dir cache --vfs-cache-mode full --webdav-vendor owncloud \
+                {options} --webdav-url "$(head -1 url | grep -o 'http.*')" :webdav: mnt >log 2>&1 &
+            until [ -e mnt/one ]; do sleep 0.1; done; cat mnt/*/cut >/dev/null
+            {SSHFS}; sshfs mnt
+            "$@" share {shared} --name reel --wait --settle 0 >&2; "$@" unshare reel --revoke >&2"#
+        );
+        let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+        assert!(ran.code == 2 && ran.stderr.contains("on a mount"), "{options} {shared}: {ran:?}");
+        assert!(has(&cluster, OBJECTS, "one/cut"));
+        cluster.admin().ok(&format!("ls {cap}"));
+    }
 }
 
 #[test]
@@ -423,6 +470,19 @@ fn the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part()
     artist.ok("mirror remove reel --to peer-1");
     artist.ok("share whole --name reel --allow-revert");
     artist.ok(grant);
+}
+
+#[test]
+fn unshare_counts_on_hard_links_to_a_mirrors_files() {
+    let cluster = show();
+    shell(&cluster, "rm -r reel; mkdir -p links/one links/two");
+    for path in ["one/cut", "two/cut"] {
+        let object = cluster.object("peer-1", noise(path, MIB));
+        fs::hard_link(object, cluster.path("links").join(path)).unwrap();
+    }
+    cluster.admin().ok("share links --name reel --wait");
+    cluster.admin().ok("unshare reel");
+    assert!(!has(&cluster, "homes", "one/cut") && has(&cluster, "links", "one/cut"));
 }
 
 #[test]

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
-use countdown_host::mounts::Fronts;
 use countdown_host::{deep, durable};
 use countdown_model::upkeep::{Check, FileMarks};
 use countdown_model::{Hash, Name, Scope, ShareId, SharePath};
@@ -18,7 +17,7 @@ use rustix::fs::FileType;
 use super::copy::FileCopy;
 use super::disk::Status;
 use super::layout::{TREES, has_stores};
-use super::marks::Ground;
+use super::marks::Disks;
 use super::rereading::{Pass, Rereader, THREADS};
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
@@ -126,7 +125,7 @@ impl Library {
         let version = &self.bound_version(share, *root).ok()?;
         let reader = Rereader { version, pass: Pass::Fast, after_read: &|_| progress() };
         let plain = PlainFolders::outside([self.layout.stores(), store.clone()]);
-        let marked = Mutex::new(FileMarks::new());
+        let (marked, disks) = (Mutex::new(FileMarks::new()), LazyLock::new(Disks::read));
         // Nobody has synced a folder that was only shared. One sync of its whole disk would also wait
         // for other programs' writes, with no sign of progress.
         let is_synced = |file: &File| durable::sync_folder(file).is_ok() && goes_on();
@@ -135,9 +134,12 @@ impl Library {
         };
         let is_confirmed = match check {
             Check::Held { scope, .. } => self.has_all(version, (scope, None), |path, copy| {
-                (copy.is_within(&store, &[]) || plain.contain(path, copy))
-                    && copy.is_untouched(path)
-                    && goes_on()
+                let counts = |file: File| {
+                    Status::of(&file).is_ok_and(|it| it.is_stamped(copy.spot.stamp))
+                        && (copy.is_within(&store, &[])
+                            || (plain.contain(path, copy) && disks.keep(&file)))
+                };
+                copy.open(path).is_ok_and(counts) && goes_on()
             }),
             Check::Readable { scope, except, .. } => {
                 self.has_all(version, (scope, except.as_ref()), is_readable)
@@ -149,23 +151,22 @@ impl Library {
                 })
             }
             _ => {
-                let (has_failed, fronts) = (AtomicBool::new(false), Fronts::read());
+                let has_failed = AtomicBool::new(false);
                 // Its times do not matter, as all of it is read.
                 let is_outside = |path: &SharePath, copy: &FileCopy| {
                     let is_there =
                         |it: Status| it.kind == FileType::RegularFile && it.size == copy.entry.size;
-                    let is_good = |it: &File| Status::of(it).is_ok_and(is_there) && is_synced(it);
-                    let file =
-                        copy.open(path).ok().filter(|it| plain.contain(path, copy) && is_good(it));
-                    let ground = file.map_or(Ground::View, |it| marks::ground_of(&it, &fronts));
-                    if ground == Ground::Program {
-                        marked.lock().insert(marks::of_path(&SharePath::root()));
-                    }
+                    let counts = copy.open(path).is_ok_and(|it| {
+                        plain.contain(path, copy)
+                            && Status::of(&it).is_ok_and(is_there)
+                            && disks.keep(&it)
+                            && is_synced(&it)
+                    });
                     // It reads on after a failure, so that sharing again mends every file.
-                    if ground != Ground::View && reader.passes(path, copy) != Ok(true) {
+                    if counts && reader.passes(path, copy) != Ok(true) {
                         has_failed.store(true, Relaxed);
                     }
-                    ground != Ground::View
+                    counts
                 };
                 let reads_on = |_: &SharePath| {
                     has_failed.store(true, Relaxed);

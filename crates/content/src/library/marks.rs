@@ -3,6 +3,7 @@
 //! A shared folder may be exported or mounted elsewhere, and then looks like a copy. But no copy
 //! gets its original's status time, and a mount passes that on. See `journal/one-gate-for-deletion.md`.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -10,12 +11,11 @@ use std::os::unix::fs::MetadataExt;
 use countdown_host::mounts::Fronts;
 use countdown_model::SharePath;
 use countdown_model::upkeep::FileMark;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FsWord, Mode, OFlags, StatxAttributes, StatxFlags};
 
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 const OVERLAY_MAGIC: FsWord = 0x794c_7630;
-/// The size that rclone gives a remote that has none, such as a gateway. Its cache outlasts a revocation.
-const UNKNOWN_BYTES: u64 = 1 << 50;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
 
@@ -37,46 +37,55 @@ fn behind(file: &File, fronts: &Fronts) -> Option<File> {
 /// `None` where the file system may have made the status time up, as sshfs and Countdown's mount do.
 fn as_shown(file: &File) -> Option<FileMark> {
     let found = rustix::fs::fstat(file).ok()?;
-    let may_be_a_view = |kind| match kind {
+    let is_made_up = (found.st_ctime, found.st_ctime_nsec) == (found.st_mtime, found.st_mtime_nsec)
+        && may_be_a_view(file);
+    (!is_made_up).then(|| mark(&found))
+}
+
+/// Whether a program answers for `file`. Nothing shows where that has its bytes from, or how long it keeps them.
+fn may_be_a_view(file: &File) -> bool {
+    let (Ok(found), Ok(disk)) = (rustix::fs::fstat(file), rustix::fs::fstatfs(file)) else {
+        return true;
+    };
+    match disk.f_type {
         // One on a block device, such as ntfs-3g, keeps its own files.
         FUSE_MAGIC => rustix::fs::major(found.st_dev) == 0,
         // It passes on what the layer below says, and a local disk also knows a time of birth.
         OVERLAY_MAGIC => file.metadata().and_then(|it| it.created()).is_err(),
         _ => false,
-    };
-    let is_made_up = (found.st_ctime, found.st_ctime_nsec) == (found.st_mtime, found.st_mtime_nsec)
-        && may_be_a_view(rustix::fs::fstatfs(file).ok()?.f_type);
-    (!is_made_up).then(|| mark(&found))
-}
-
-/// What a file lies on.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Ground {
-    Disk,
-    /// A program answers for it, which may be reading the share under a capability.
-    Program,
-    /// It keeps no file of its own.
-    View,
-}
-
-pub(super) fn ground_of(file: &File, fronts: &Fronts) -> Ground {
-    // A mount of a single file may show a mirror's object under the name that the share has for it.
-    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::TYPE);
-    if status.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
-        return Ground::View;
     }
-    let real = behind(file, fronts);
-    let file = real.as_ref().unwrap_or(file);
-    let (Ok(found), Ok(disk)) = (rustix::fs::fstat(file), rustix::fs::fstatfs(file)) else {
-        return Ground::View;
-    };
-    // Countdown's mount says that it has one block. sshfs and the like pass a size on.
-    let bytes = disk.f_blocks.saturating_mul(disk.f_frsize as u64);
-    match disk.f_type {
-        FUSE_MAGIC if disk.f_blocks == 1 || bytes == UNKNOWN_BYTES => Ground::View,
-        FUSE_MAGIC if rustix::fs::major(found.st_dev) == 0 => Ground::Program,
-        OVERLAY_MAGIC if as_shown(file).is_none() => Ground::View,
-        _ => Ground::Disk,
+}
+
+/// Says which files are known to outlast the mirrors' copies. A cache of the share hashes rightly too.
+pub(super) struct Disks {
+    fronts: Fronts,
+    /// The devices all of whose files do. On NFS, each question about a disk is a round trip.
+    plain: Mutex<HashSet<(u32, u32)>>,
+}
+
+impl Disks {
+    pub fn read() -> Self {
+        Self { fronts: Fronts::read(), plain: Mutex::default() }
+    }
+
+    pub fn keep(&self, file: &File) -> bool {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let status = rustix::fs::statx(file, "", flags, StatxFlags::TYPE).ok();
+        // A mount of a single file may show a mirror's object under the name that the share has for it.
+        if status.is_some_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
+            return false;
+        }
+        let device = status.map(|it| (it.stx_dev_major, it.stx_dev_minor));
+        if device.is_some_and(|it| self.plain.lock().contains(&it)) {
+            return true;
+        }
+        if rustix::fs::fstatfs(file)
+            .is_ok_and(|it| ![FUSE_MAGIC, OVERLAY_MAGIC].contains(&it.f_type))
+        {
+            self.plain.lock().extend(device);
+            return true;
+        }
+        !may_be_a_view(behind(file, &self.fronts).as_ref().unwrap_or(file))
     }
 }
 
