@@ -130,8 +130,8 @@ pub enum Check {
     /// version leaves such a copy.
     Held { root: Hash, scope: Scope },
     /// Every file lies outside what the peer has fetched as a mirror, and hashes rightly from the
-    /// disk. Ending the share leaves such a copy. The answer has a mark if a program answers for some
-    /// file, as on sshfs. That may be reading the share, so the answer holds only with no live grant.
+    /// disk. Ending the share leaves such a copy. Here and for [`Self::Held`], a file on a mount
+    /// that may be a view of the share does not count.
     Outside { root: Hash },
     /// It asks for no copy, but whether the peer's store has any file.
     Store,
