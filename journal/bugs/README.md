@@ -16,6 +16,7 @@ Those are model-labelled.
 
 - [`revoke --path` of a deleted link spares a following grant of its last target](deleted-links-target-is-spared.md)
 - [A removal that failed can undo another device's later addition](late-removal-undoes-anothers-addition.md)
+- [A reader that has listed some frames calls a folder among them absent](listed-stray-folder-seems-absent.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
@@ -24,13 +25,21 @@ Those are model-labelled.
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
 
+### Grantors
+
+- [`grantor add` of a new grantor hangs while the sole voter waits](add-waits-beside-a-sole-voter.md)
+
 ### Backups and restores
 
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
 - [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
+- [A home from a snapshot answers for excludes that it never saw](snapshot-answers-for-a-later-exclude.md)
 
 ### Publishing and excludes
 
+- [A conflict holds back the whole version, and stalls a watch](conflict-holds-back-all.md)
+- [An old draft undoes a fix that release 0.6 fetched, once 0.7 has shared the folder](draft-undoes-a-fix-after-two-upgrades.md)
+- [Sharing again does not mend a damaged record that has folders of two releases](mixed-version-is-not-mended.md)
 - [A moved folder of release 0.6 cannot undo its own deletion](moved-folder-of-0-6-cannot-undo.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
 - [Rebuild cannot go back](rebuild-cannot-go-back.md)
@@ -38,6 +47,7 @@ Those are model-labelled.
 - [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
 - [A scratch folder's emptying can pass for deletions](scratch-folder-passes-for-a-trim.md)
 - [Under a locked top folder, the deletion of another user's file is not published](unshared-record-loses-a-deletion.md)
+- [A large new folder is added to a share by a slip of `--name`](wrong-name-adds-a-new-folder.md)
 
 ### Watching, and finished files
 
@@ -94,6 +104,7 @@ Those are model-labelled.
 
 - [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
+- [A long stall of a gateway's home can use up a count](long-stall-uses-up-a-count.md)
 - [rclone is refused a large file that has changed, unless it uses one stream](rclone-cannot-split-a-changed-file.md)
 - [`rclone sync --checksum` keeps an old frame, and says nothing](rclone-checksum-keeps-a-retake.md)
 - [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
@@ -108,10 +119,8 @@ Those are model-labelled.
 ### Writes
 
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
-- [An owner that cannot write its top folder cannot receive](locked-top-folder-cannot-receive.md)
-- [`put` respells a name that has a combining accent](put-respells-a-name.md)
-- [An owner can publish a revoked writer's unconfirmed file unawares](renamed-copy-publishes-an-unconfirmed-file.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
+- [A trim misses frames that the receiver's folder lacks](trim-misses-a-receiver-that-is-behind.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 
 ### Teams and links
@@ -464,6 +473,7 @@ Those are model-labelled.
 - [A refusal's advice exposes another client's folder](advice-exposes-another-clients-folder.md)
 - [`--allow-exposure` does nothing after a `--path` run](allow-exposure-does-nothing.md)
 - [Backup without record deletes work](backup-without-record-deletes-work.md)
+- [Catching up publishes a copy that was held back](catching-up-publishes-a-held-copy.md)
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
@@ -492,6 +502,7 @@ Those are model-labelled.
 - [`--exclude` was dropped in silence if an exception had undone it](exclude-again-ignored.md)
 - [`--exclude ./bids/` left nothing out, in silence](exclude-that-cannot-match.md)
 - [`--exclude /latest/bids` left nothing out, as `latest` was a link](exclude-through-link-exposes.md)
+- [A fetch of an earlier version undoes the folder's work unasked](fetch-of-an-earlier-version-undoes-work.md)
 - [A file that is fetched back from an earlier version is not published](fetched-back-file-is-not-published.md)
 - [A fetched copy's old deletion undoes a file's return](fetched-copy-deletes-again.md)
 - [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
@@ -508,6 +519,7 @@ Those are model-labelled.
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [What a job had added under release 0.4 was dropped after the upgrade](job-before-upgrade-dropped.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
+- [On a disk without times of birth, a job's copy passes for a rename](jobs-copy-passes-for-a-rename.md)
 - [A job cannot replace its own subfolder with a link or a file](jobs-folder-cannot-become-a-file.md)
 - [A job's `.countdownignore` that loses a line exposes files unasked](jobs-ignore-file-exposes-unasked.md)
 - [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
@@ -595,6 +607,7 @@ Those are model-labelled.
 - [After an upgrade, a job's folder could not redo its frame](upgrade-refuses-second-job.md)
 - [A step of the upgrade published private files](upgrade-step-publishes-private-files.md)
 - [A folder that release 0.6 shared again after an `unshare` brings back a withdrawn file](upgraded-folder-returns-a-withdrawn-file.md)
+- [A watch splits a rename, and keeps a job's old name](watch-splits-a-rename.md)
 - [A withdrawn file returns after an `unshare` or an exclude](withdrawn-file-returns-after-unshare.md)
 - [A withdrawn file returns with another mode or name, or from its owner's copy](withdrawn-file-returns-in-disguise.md)
 - [A withheld change stops every other owner](withheld-change-stops-other-owners.md)
@@ -835,6 +848,7 @@ Those are model-labelled.
 - [A peer's `/health` passed while most grantors' disks hung](healthy-with-hung-disks.md)
 - [Reads behind a held window took 11 s to fail](held-window-outlasts-a-move.md)
 - [One huge folder was loaded again for each read](huge-folder-reloads.md)
+- [One share whose disk hangs stops a peer's other shares](hung-share-stops-the-others.md)
 - [A peer that restarts with its grantors serves 3 s late](joint-restart-fails-a-read.md)
 - [A peer whose task had died would have looked healthy](peer-ignores-dead-task.md)
 - [Jobs that were pinned to different versions killed their peer](pinned-versions-kill-peer.md)
@@ -1068,6 +1082,7 @@ Those are model-labelled.
 - [A failed transaction drops what another task wrote by URL](cached-transaction-drops-anothers-file.md)
 - [A closed compressed file was never delivered](closed-compressed-file-is-not-delivered.md)
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
+- [A command in a copy of a home ended its live loans](copied-home-ends-a-live-loan.md)
 - [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
 - [A DuckDB query of Parquet now and then fails on a short read](duckdb-gets-a-short-read.md)
 - [DuckDB gave wrong sums through `simplecache::` and `filecache::`](duckdb-mixes-reads-of-a-cached-copy.md)
@@ -1166,6 +1181,7 @@ Those are model-labelled.
 - [The audit counts names that were taken back](audit-counts-names-that-were-taken-back.md)
 - [A backup hid a confirmed frame](backup-hides-a-confirmed-frame.md)
 - [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
+- [`receive` accepts a cloud folder, and every `put` then fails](cloud-folder-fails-every-put.md)
 - [`put` confirmed an empty folder that no version had](confirmed-folder-was-not-published.md)
 - [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
 - [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
@@ -1185,6 +1201,7 @@ Those are model-labelled.
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
 - [A late packet published a file that was taken back](late-packet-publishes-a-taken-back-file.md)
 - [A leftover that was killed between two files had its output delivered](leftover-killed-between-files.md)
+- [An owner that cannot write its top folder cannot receive](locked-top-folder-cannot-receive.md)
 - [Locked top folder loses a deletion](locked-top-folder-loses-a-deletion.md)
 - [A path of just 4,096 bytes was refused for a conflict](longest-path-blames-a-conflict.md)
 - [A folder that was moved away and back disowned a writer's files](moved-folder-disowned-files.md)
@@ -1196,7 +1213,9 @@ Those are model-labelled.
 - [`put` delivers an empty file for one that states no size](put-delivers-a-proc-file-empty.md)
 - [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
 - [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
+- [A put in a fetched folder left out its user's own files](put-leaves-out-the-users-work.md)
 - [`put --replace` undid a colleague's edit](put-replace-undoes-a-colleague.md)
+- [`put` respells a name that has a combining accent](put-respells-a-name.md)
 - [Put wait checks every version](put-wait-checks-every-version.md)
 - [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
 - [A reader's long share fails deliveries](readers-long-share-fails-deliveries.md)
@@ -1205,6 +1224,7 @@ Those are model-labelled.
 - [A damaged record was blamed on the writer's name, and the log named no path](receivers-faults-were-misreported.md)
 - [A refused `receive --folder` moved the deliveries all the same](refused-receive-moved-deliveries.md)
 - [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
+- [An owner can publish a revoked writer's unconfirmed file unawares](renamed-copy-publishes-an-unconfirmed-file.md)
 - [A renamed folder published a revoked writer's retake](renamed-folder-publishes-a-revoked-retake.md)
 - [A renewal of a member's leaf failed its `put`](renewal-failed-a-members-put.md)
 - [A refused `put --replace` advised `put --replace`](replace-advises-replace.md)
@@ -1213,13 +1233,17 @@ Those are model-labelled.
 - [A receiver's restart fails `put --wait`](restart-fails-put-wait.md)
 - [A dead receiver's packet could publish after `revoke --wait`](restart-frees-units-before-its-announcement.md)
 - [Restore refuses every delivery](restore-refuses-every-delivery.md)
+- [After a restore, a killed receiver deletes the files of its last commit](restore-sweeps-a-committed-delivery.md)
+- [Jobs read half of a retake, and exit with 0](retake-is-read-half-old.md)
 - [A retake on exFAT or NFS lost the owner's save](retake-on-exfat-loses-a-save.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
 - [A shorter retake kept the old take's tail](shorter-retake-keeps-old-tail.md)
+- [With two receivers on a busy machine, a confirmed file is refused for a moment](slow-receiver-misses-anothers-version.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
 - [A late `put` replaced a take that its owner had put back with its exact time](take-put-back-is-still-the-writers.md)
+- [A trim left frames, and exited with 0](trim-leaves-frames-in-silence.md)
 - [An upgrade from an unreleased build cuts the receiver's log short](upgrade-cuts-the-receivers-log.md)
 - [A delivery to the folder's path on disk made that path again inside the share](write-took-a-disk-path.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)

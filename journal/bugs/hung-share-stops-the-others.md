@@ -1,6 +1,6 @@
 # One share whose disk hangs stops a peer's other shares
 
-Area: serve. State: fixed.
+Area: serving. State: fixed.
 
 ## Found by
 
