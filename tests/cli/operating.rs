@@ -322,8 +322,12 @@ pub fn start_monitored(cluster: &Cluster, node: &str, line: &str) -> (Process, S
     let log = cluster.path(format!("{node}.log"));
     let mut command = cluster.device(node).command(&format!("{line} --metrics 127.0.0.1:0"));
     let process = Process::start(command.stderr(File::create(&log).unwrap()));
-    let log = fs::read_to_string(log).unwrap();
-    (process, log.split_once("http://").unwrap().1.split_once('/').unwrap().0.into())
+    // Another thread writes the log, so it can be behind the line that says "ready".
+    let address = eventually("the monitoring port in the log", || {
+        let log = fs::read_to_string(&log).unwrap();
+        Some(log.split_once("http://")?.1.split_once('/')?.0.into())
+    });
+    (process, address)
 }
 
 pub fn get(address: &str, path: &str) -> String {

@@ -1,6 +1,6 @@
 //! Each slip that makes a folder lose files, beside the ordinary work that looks most like it.
 
-use crate::common::Cluster;
+use crate::common::{Cluster, eventually};
 use crate::reverts::question;
 use crate::true_copies::shell;
 
@@ -41,7 +41,13 @@ fn play(first: &str, later: &str, stories: &[Story]) {
         assert_eq!(share(first).code, 0);
         admin.ok(&format!("mirror add {name} --to peer-1"));
         let cap = admin.ok(&format!("grant {name} --to agent-1 --reads 99 --follow"));
-        let is_served = || cluster.agent(1).run(&format!("cat {cap} sh/1")).stdout == b"1\n";
+        let is_served = || {
+            // The mirror may not have the new version yet, which says nothing of the file.
+            eventually(&format!("{story}: the file, or its absence"), || {
+                let read = cluster.agent(1).run(&format!("cat {cap} sh/1"));
+                (![6, 7].contains(&read.code)).then(|| read.stdout == b"1\n")
+            })
+        };
 
         work(change);
         let runs = [share(later), share(later)];
