@@ -226,14 +226,17 @@ impl Child {
     /// `#!/usr/bin/env python3`, the process has the name of Python.
     fn script(&self) -> Option<PathBuf> {
         let words = fs::read(self.folder.join("cmdline")).ok()?;
-        let word = words.split(|it| *it == 0).skip(1).find(|it| !it.starts_with(b"-"))?;
+        let mut words = words.split(|it| *it == 0);
+        // Its name was read earlier, and may be that of the shell which has since become this program.
+        let program = Path::new(OsStr::from_bytes(words.next()?)).file_name()?;
+        let word = words.find(|it| !it.starts_with(b"-"))?;
         let script = Some(self.folder.join("cwd").join(OsStr::from_bytes(word)))
             .filter(|it| it.is_file())?;
         let mut start = Vec::new();
         File::open(&script).ok()?.take(FIRST_LINE_BYTES).read_to_end(&mut start).ok()?;
         let start = String::from_utf8_lossy(start.strip_prefix(b"#!")?);
         let mut words = start.lines().next()?.split_whitespace();
-        words.any(|it| self.is_named_for(it.as_ref())).then_some(script)
+        words.any(|it| Path::new(it).file_name() == Some(program)).then_some(script)
     }
 
     /// Whether it or a descendant has one of `files` open or mapped for writing.
@@ -342,6 +345,19 @@ mod tests {
             let history = History { others, ..History::default() };
             let verdict = history.require_no_failed_writer(&[failed(7)], has_changed);
             assert_eq!(verdict.is_err(), fails, "{:?}, {has_changed}", history.others);
+        }
+    }
+
+    #[test]
+    fn a_shell_that_has_just_become_another_program_is_not_the_script_that_it_names() {
+        let folder = tempfile::tempdir().unwrap();
+        let script = folder.path().join("licences");
+        fs::write(&script, "#!/usr/bin/env sh\n").unwrap();
+        let shell = Child { folder: folder.path().into(), ..failed(7) };
+        for (program, is_script) in [("/bin/sh", true), ("tail", false)] {
+            let words = format!("{program}\0{}\0", script.display());
+            fs::write(folder.path().join("cmdline"), words).unwrap();
+            assert_eq!(shell.runs(&script), is_script, "{program}");
         }
     }
 
