@@ -73,6 +73,7 @@ Those are model-labelled.
 
 - [A prune cannot drop only some versions of an inherited store](inherited-versions-fail-a-prune.md)
 - [A prompt `prune` refuses a pinned reader's unchanged files](prompt-prune-refuses-unchanged-files.md)
+- [`unshare` does not count a true copy on sshfs](unshare-refuses-a-copy-on-sshfs.md)
 
 ### Serving peers
 
@@ -664,6 +665,7 @@ Those are model-labelled.
 - [Dismissed cache keeps its files](dismissed-cache-keeps-its-files.md)
 - [A dismissed mirror that became the publisher counted only after a restart](dismissed-mirror-that-publishes.md)
 - [An emptied note of damage hid the damage](empty-note-hides-damage.md)
+- [Exports into one folder at once give files the wrong bytes](exports-at-once-swap-files.md)
 - [Farm guide starts mirrors on loopback](farm-guide-starts-mirrors-on-loopback.md)
 - [A follower waited behind a mirror's stuck copy](follower-waits-behind-a-stuck-copy.md)
 - [A former mirror still counted when its store was gone](former-mirror-without-store-counts.md)
@@ -695,6 +697,7 @@ Those are model-labelled.
 - [A mirror's file that was only away was called replaced](o22-away-called-replaced.md)
 - [Rot in an earlier version was never found, and that version was still granted](o7-lost-old-version-granted.md)
 - [With mirrors of separate folders, unchanged files went off with the publisher](offer-to-partial-mirror.md)
+- [A home from a backup exports a version that was since undone](old-home-exports-an-undone-version.md)
 - [A mirror refused its own old tree behind a link](old-tree-behind-link-refused.md)
 - [The last publisher could not serve its files in the next version](outgoing-publisher-gets-no-offer.md)
 - [An overtaken `--wait` fails if no mirror took its version's offer](overtaken-wait-needs-the-offer.md)
@@ -792,6 +795,7 @@ Those are model-labelled.
 - [Lost file stops prune](lost-file-stops-prune.md)
 - [A mirror that was narrowed and widened lost files that it still had](narrow-then-widen.md)
 - [Another owner's `unshare` or `prune` skipped the check for a last copy](other-owner-skips-the-last-copy-check.md)
+- [`prune` frees a narrowed mirror on the strength of a mount of the share](prune-counts-a-mount-of-the-share.md)
 - [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
 - [`prune` deleted the only good copy of a file that had been repaired](prune-deletes-repair.md)
 - [`prune` deleted a kept version that the library had no record of](prune-deletes-unrecorded-version.md)
@@ -830,7 +834,6 @@ Those are model-labelled.
 - [`unshare` deleted a version that was published during its check](unshare-deletes-unchecked-version.md)
 - [`unshare` deleted a dismissed mirror's copy, the only one](unshare-dismissed-copy.md)
 - [`unshare` was refused while the disk of the other copy was busy](unshare-refused-on-a-busy-disk.md)
-- [`unshare` cannot tell a true copy on sshfs from a view of a mirror](unshare-refuses-a-copy-on-sshfs.md)
 - [`unshare` does not count a true copy on some FUSE disks](unshare-refuses-plain-fuse-disk.md)
 - [`unshare` said that an intact folder no longer had its files](unshare-refuses-touched-folder.md)
 - [`unshare` reported a copy freed while its disk was away](unshare-with-store-away.md)
@@ -997,6 +1000,7 @@ Those are model-labelled.
 - [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
 - [A leftover writer was killed amid its file, and the part was delivered](killed-straggler-delivers-half.md)
 - [`run` delivered half a file if its killed writer was under a shell](killed-writer-under-a-shell-delivers-half.md)
+- [A leftover process could pass for a helper script](leftover-passes-for-a-helper.md)
 - [A `grep` on a background writer's log fails the `run`](log-filter-fails-a-run.md)
 - [`make` missed a late frame if its rule only listed the folder](make-misses-new-frame.md)
 - [`make` missed a frame that was gone and came back](make-misses-returned-frame.md)
