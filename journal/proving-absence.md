@@ -28,6 +28,8 @@ The client believes a proof at once. So a missing name takes one request, where 
 
 A peer stores only the index's top, and makes the rest when a name is first missed. That is counted as 12 bytes a row.
 
+A first `share` of 100,000 small files in 100 folders took 1.64 to 1.87 s with the index, and 1.92 to 2.18 in release 0.7. An unchanged one took 0.41 to 0.47 s, against 0.39 to 0.52. [Those builds](what-trust-cost.md#commands) differ in more than the index.
+
 ## Stored versions
 
 Their roots are fixed. A folder of release 0.7 or earlier has no index, and the peer proves just that by opening its summary. The client then asks a second peer, as before. A liar cannot pass a new folder off as an old one, since the two summaries hash differently. Nor can it name an old folder further up: an old folder's hash holds only old folders.
