@@ -120,6 +120,8 @@ SOUND = [
     sight(8, {FRAME: TAKES[2]}),
     line("ask_to_revoke_writes", 59, cap="writer"),
     write_revoke(1, [FRAME]),
+    line("newest_after_receipt", 60, cap="writer", number=2),
+    line("deliveries", rows=[{"capability": "writer", "number": 2}]),
     line("write_issue", cap="undone", path="other/job", writes=1),
     line("send", cap="undone", files=UNCOMMITTED),
     write_revoke(0, []) | {"cap": "undone"},
@@ -289,6 +291,10 @@ SPOILED = [
     (write_judge.write_leaks_are_bounded, [flood(200, 2)]),
     (write_judge.write_leaks_are_bounded, [write_revoke(65, [FRAME])]),
     (write_judge.nothing_is_committed_after_a_receipt, [write_revoke(1, [])]),
+    (
+        write_judge.nothing_is_committed_after_a_receipt,
+        [line("deliveries", rows=[{"capability": "writer", "number": 3}])],
+    ),
     (
         write_judge.nothing_is_committed_after_a_receipt,
         [sight(59, UNCOMMITTED, path="other") | {"place": RECEIVERS_FOLDER}],

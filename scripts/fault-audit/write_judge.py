@@ -114,7 +114,14 @@ def write_leaks_are_bounded(record: Record) -> Iterator[str]:
 
 
 def nothing_is_committed_after_a_receipt(record: Record) -> Iterator[str]:
-    """A file that ever has its name was committed, and so was staged or named at the receipt."""
+    """A file that ever has its name was committed, and so was staged or named at the receipt.
+
+    And no version that is later than the receipt has a delivery under that capability.
+    """
+    for line in record.lines["newest_after_receipt"]:
+        for row in (row for it in record.lines["deliveries"] for row in it["rows"]):
+            if row["capability"] == line["cap"] and row["number"] > line["number"]:
+                yield f"{line['cap']} made version {row['number']} after its receipt"
     found = landed(record)
     for line in record.lines["write_revoke"]:
         names = {name for name, _ in found[line["cap"]] if name.count("/") > 1}

@@ -33,13 +33,18 @@ def digest(content: bytes | None) -> str:
 
 
 def names_in(top: Path, path: str) -> set[str]:
-    """The files and folders below `path`, as paths from `top`, without Countdown's own."""
+    """The files and folders below `path`, as paths from `top`, without the folder's record."""
     names = set()
     for parent, folders, files in os.walk(top / path):
         folders[:] = [it for it in folders if it != ".countdown"]
         above = Path(parent).relative_to(top)
-        names |= {str(above / it) for it in folders + files if not it.startswith(".countdown-")}
+        names |= {str(above / it) for it in folders + files}
     return names
+
+
+def without_hidden(names: set[str]) -> set[str]:
+    """Staged and replaced files belong in the receiver's folder, and nowhere else."""
+    return {it for it in names if not Path(it).name.startswith(".countdown-")}
 
 
 def staged_for(top: Path, path: str, cap: str = "") -> set[str]:
@@ -196,8 +201,10 @@ class Writers:
     def look(self, place: str, top: Path, path: str, start: int, is_current: bool = True) -> None:
         """Records what is at `path`. If it `is_current`, it must have all that was confirmed."""
         # A listing may miss a name just as its file is replaced.
-        files = {}
-        for name in names_in(top, path) | {it for it in self.confirmed if it.startswith(path)}:
+        files, names = {}, names_in(top, path)
+        if place == RECEIVERS_FOLDER:
+            names = without_hidden(names)
+        for name in names | {it for it in self.confirmed if it.startswith(path)}:
             with suppress(FileNotFoundError):
                 it = top / name
                 files[name] = digest(None if it.is_dir() else it.read_bytes())
@@ -226,14 +233,18 @@ class Writers:
 
     def list_versions(self) -> None:
         self.cluster.note("write_versions", versions=self.receiver.must("versions", SHARE))
+        deliveries = self.receiver.call("versions", SHARE, "--deliveries")[0] or []
+        self.cluster.note("deliveries", rows=deliveries)
 
     def revoke(self, job: Job) -> None:
-        """Records the receipt, and the names that the job has made or staged by then."""
+        """Records the receipt, the names that the job has made or staged, and what is newest."""
         self.cluster.note("ask_to_revoke_writes", cap=job.cap)
         outstanding = self.receiver.must("revoke", job.cap)["outstanding"]
         staged = {f"{job.path}/{it}" for it in staged_for(self.top, job.path)}
-        names = sorted(staged | names_in(self.top, job.path))
+        names = sorted(staged | without_hidden(names_in(self.top, job.path)))
         self.cluster.note("write_revoke", cap=job.cap, outstanding=outstanding, names=names)
+        newest = max(it["number"] or 0 for it in self.receiver.must("versions", SHARE))
+        self.cluster.note("newest_after_receipt", cap=job.cap, number=newest)
 
     def revoke_soon(self) -> None:
         with suppress(IndexError):
