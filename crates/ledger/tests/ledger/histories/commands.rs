@@ -112,10 +112,11 @@ impl History {
             }
             (Order::TopUp { reads, .. }, _) => self.caps[at].count += reads,
             (_, Done::Renewed { cap, receipt }) => {
+                let paid_by_team = self.served_on_the_teams_count(at);
                 let old = &mut self.caps[at];
                 old.bound = Some(old.served + receipt.outstanding);
                 let (parent, count) = (old.parent, self.world.show(cap).units.granted);
-                assert!(old.served + count <= old.count);
+                assert!(old.served - paid_by_team + count <= old.count);
                 self.note(cap, parent, count);
             }
             (_, Done::Revoked(_)) => {
@@ -124,6 +125,16 @@ impl History {
             }
             (_, done) => assert_eq!(done, Done::Ok),
         }
+    }
+
+    /// If `at` is a member's leaf: the reads under what it has delegated. Those units come from the
+    /// team's count, which is held to promise 3 like any other.
+    fn served_on_the_teams_count(&self, at: usize) -> u64 {
+        let is_teams = |parent: usize| self.world.show(self.caps[parent].id).holder.is_team();
+        if !self.caps[at].parent.is_some_and(is_teams) {
+            return 0;
+        }
+        self.caps.iter().filter(|it| it.parent == Some(at)).map(|it| it.served).sum()
     }
 
     pub(super) fn note(&mut self, id: CapId, parent: Option<usize>, count: u64) {

@@ -83,6 +83,20 @@ proptest! {
     }
 }
 
+#[test]
+fn a_members_leaf_is_renewed_after_a_read_under_its_delegation() {
+    let mut history = History::new(300, false, 3);
+    history.world.add_crew();
+    history.take(Event::Team(TeamOrder::Grant { reads: 300 }));
+    let delegate = Order::Delegate { parent: 2, reads: 1, pooled: false };
+    history.take(Event::Command { order: delegate, late: false });
+    let child = history.caps.len() - 1;
+    let read = Read { cap: child, reads: 1, spare: 0, give_back: false, loyal: false };
+    assert_eq!((0..2).map(|_| history.read(1, read, Pace::Committed)).sum::<u64>(), 1);
+    let renew = Order::Renew { cap: history.caps[child].parent.unwrap() };
+    history.play([Event::Command { order: renew, late: false }].into_iter(), false);
+}
+
 impl History {
     fn play(mut self, events: impl Iterator<Item = Event>, lies: bool) {
         for event in events.filter(|it| lies || !matches!(it, Event::Lie { .. })) {
