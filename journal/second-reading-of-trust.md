@@ -37,3 +37,7 @@ The audit gained `deliveries_are_whole`.
 - **`operating.rs`** waits for a line of the log, and **`stragglers/mod.rs`** only gains a test. Both were read before they were committed.
 
 Not read here: `job_folders.rs` but for one test, and the oracle of `random_show/folders`.
+
+## Mended since
+
+The fault audit's points 1 and 4 are mended: it now fails if a version after a receipt has a delivery under that capability, and it sees hidden names everywhere but in the receiver's folder. `is_served` retries only exits 6 and 7. The other points stand.

@@ -1336,6 +1336,7 @@ Those are model-labelled.
 - [A test of routers forbade a failover](artists-test-forbade-a-failover.md)
 - [The simulation's checker wanted units in a record that never gets any](checker-and-void-records.md)
 - [A browser test waited for a driver that had lost its port](chromedriver-lost-its-port.md)
+- [A random history charged a member's leaf for its team's units](history-charges-a-members-leaf.md)
 - [The test of a large record used an emptied folder](large-records-test-had-no-files.md)
 - [A runtime file that was moved stays locked for a moment after its release](moved-runtime-file-stays-locked.md)
 - [The simulation's last probes waited for every sweep](probes-waited-for-sweeps.md)
