@@ -120,8 +120,8 @@ SOUND = [
     sight(8, {FRAME: TAKES[2]}),
     line("ask_to_revoke_writes", 59, cap="writer"),
     write_revoke(1, [FRAME]),
-    line("newest_after_receipt", 60, cap="writer", number=2),
-    line("deliveries", rows=[{"capability": "writer", "number": 2}]),
+    line("newest_after_receipt", 60, cap="writer", path="round/job", number=2),
+    line("deliveries", rows=[{"capability": "writer", "path": "round/job", "number": 2}]),
     line("write_issue", cap="undone", path="other/job", writes=1),
     line("send", cap="undone", files=UNCOMMITTED),
     write_revoke(0, []) | {"cap": "undone"},
@@ -293,7 +293,7 @@ SPOILED = [
     (write_judge.nothing_is_committed_after_a_receipt, [write_revoke(1, [])]),
     (
         write_judge.nothing_is_committed_after_a_receipt,
-        [line("deliveries", rows=[{"capability": "writer", "number": 3}])],
+        [line("deliveries", rows=[{"capability": "a leaf", "path": "round/job", "number": 3}])],
     ),
     (
         write_judge.nothing_is_committed_after_a_receipt,

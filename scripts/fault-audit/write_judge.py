@@ -120,7 +120,9 @@ def nothing_is_committed_after_a_receipt(record: Record) -> Iterator[str]:
     """
     for line in record.lines["newest_after_receipt"]:
         for row in (row for it in record.lines["deliveries"] for row in it["rows"]):
-            if row["capability"] == line["cap"] and row["number"] > line["number"]:
+            # A team's member delivers under a leaf of its own, so the job's path counts too.
+            is_its = row["capability"] == line["cap"] or row["path"] == line["path"]
+            if is_its and row["number"] > line["number"]:
                 yield f"{line['cap']} made version {row['number']} after its receipt"
     found = landed(record)
     for line in record.lines["write_revoke"]:

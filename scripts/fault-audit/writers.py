@@ -240,11 +240,11 @@ class Writers:
         """Records the receipt, the names that the job has made or staged, and what is newest."""
         self.cluster.note("ask_to_revoke_writes", cap=job.cap)
         outstanding = self.receiver.must("revoke", job.cap)["outstanding"]
+        newest = max(it["number"] or 0 for it in self.receiver.must("versions", SHARE))
+        self.cluster.note("newest_after_receipt", cap=job.cap, path=job.path, number=newest)
         staged = {f"{job.path}/{it}" for it in staged_for(self.top, job.path)}
         names = sorted(staged | without_hidden(names_in(self.top, job.path)))
         self.cluster.note("write_revoke", cap=job.cap, outstanding=outstanding, names=names)
-        newest = max(it["number"] or 0 for it in self.receiver.must("versions", SHARE))
-        self.cluster.note("newest_after_receipt", cap=job.cap, number=newest)
 
     def revoke_soon(self) -> None:
         with suppress(IndexError):
@@ -263,6 +263,7 @@ class Writers:
         self.look_at_disks("", are_mirrors_current=True)
         until("a copy of all frames", lambda: self.look_at_version(""))
         self.list_versions()
+        self.cluster.note("deliveries", rows=self.receiver.must("versions", SHARE, "--deliveries"))
         for views in self.pool.map(lambda job: self.receiver.must("tree", job.cap), self.jobs):
             # A team's figures include those of its members' leaves.
             self.cluster.note("write_tree", **views[0])

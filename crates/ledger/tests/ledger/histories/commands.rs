@@ -134,7 +134,8 @@ impl History {
         if !self.caps[at].parent.is_some_and(is_teams) {
             return 0;
         }
-        self.caps.iter().filter(|it| it.parent == Some(at)).map(|it| it.served).sum()
+        let children = self.caps.iter().filter(|it| it.parent == Some(at));
+        children.filter(|it| !self.world.show(it.id).pooled).map(|it| it.served).sum()
     }
 
     pub(super) fn note(&mut self, id: CapId, parent: Option<usize>, count: u64) {
