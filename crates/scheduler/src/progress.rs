@@ -18,6 +18,8 @@ pub struct Read<R> {
     pub since: Instant,
     /// Its deadline before any progress put that off.
     pub first_deadline: Instant,
+    /// Its deadline without the [`LAST_CHANCE`].
+    plain_deadline: Instant,
     pub place: Place,
     /// The leaf's homes when the read was placed. Empty if the read goes aside for a reason of its own.
     pub homes: Homes,
@@ -67,6 +69,7 @@ impl<R> Read<R> {
     pub fn new(wanted: Wanted, payload: R, now: Instant) -> Self {
         Self {
             first_deadline: wanted.deadline,
+            plain_deadline: wanted.deadline,
             wanted,
             payload,
             since: now,
@@ -132,12 +135,19 @@ impl<R> Read<R> {
 
     /// The deadline measures a lack of progress. Early progress adds nothing to the time that a read began with.
     pub fn on_progress(&mut self, at: Instant) {
-        let limit = match self.wanted.manner {
-            Manner::Fetch(limit) => limit,
-            _ if self.wanted.candidates.len() > 1 => OVERDUE + LAST_CHANCE,
-            _ => OVERDUE,
-        };
-        self.extend(at + limit);
+        if let Manner::Fetch(limit) = self.wanted.manner {
+            return self.extend(at + limit);
+        }
+        self.extend(at + OVERDUE);
+        if self.wanted.candidates.len() > 1 {
+            self.wanted.deadline = self.wanted.deadline.max(at + OVERDUE + LAST_CHANCE);
+        }
+    }
+
+    /// The last chance makes up for time lost at a peer that hangs. A read that no peer will take has none.
+    pub fn has_expired(&self, now: Instant) -> bool {
+        let is_turned_away = matches!(self.place, Place::Stranded) && !self.was_overdue;
+        now >= if is_turned_away { self.plain_deadline } else { self.wanted.deadline }
     }
 
     /// Only a holder's long read is offered. A mirror's fetch keeps to the mirror that fetches for all.
@@ -151,6 +161,7 @@ impl<R> Read<R> {
 
     pub fn extend(&mut self, deadline: Instant) {
         self.wanted.deadline = self.wanted.deadline.max(deadline);
+        self.plain_deadline = self.plain_deadline.max(deadline);
     }
 }
 
@@ -172,5 +183,31 @@ impl Deref for Homes {
 impl DerefMut for Homes {
     fn deref_mut(&mut self) -> &mut [PeerId] {
         &mut self.0[..self.1]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::CapId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_read_that_waits_at_a_peer_or_was_overdue_has_a_last_chance() {
+        let now = Instant::now();
+        let one = Wanted::test(CapId::default(), PeerId(0), now);
+        let mut read =
+            Read::new(Wanted { candidates: [one.candidates[0]; 2].into(), ..one }, (), now);
+        read.on_progress(now);
+        for (place, was_overdue, has_chance) in [
+            (Place::Queued(PeerId(0)), false, true),
+            (Place::Stranded, true, true),
+            (Place::Stranded, false, false),
+        ] {
+            (read.place, read.was_overdue) = (place, was_overdue);
+            assert!(!read.has_expired(now + OVERDUE / 2));
+            assert_eq!(read.has_expired(now + OVERDUE), !has_chance);
+            assert!(read.has_expired(now + OVERDUE + LAST_CHANCE));
+        }
     }
 }

@@ -307,7 +307,7 @@ impl<R: Clone> Scheduler<R> {
             && self.leaves.get(&read.wanted.leaf).is_some_and(|it| it.is_window_held(now));
         match read.place {
             Place::Judged => None,
-            _ if now >= read.wanted.deadline || is_in_vain => Some(Event::Expired),
+            _ if read.has_expired(now) || is_in_vain => Some(Event::Expired),
             Place::Queued(_) => None,
             _ => (!is_in_order && self.ticks.is_multiple_of(2)).then_some(Event::Troubled),
         }
