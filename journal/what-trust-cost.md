@@ -2,7 +2,7 @@
 
 The fixes since release 0.7 changed the scheduler, rewrote the receiver and gave each folder [an index of its names](proving-absence.md). Ordinary work was not to get slower. So we timed fd4c3a65 (0.7) against 4db29025.
 
-Most figures did not move, and `put` of small files got faster. Two are worse: **`peak` failed in two runs of three**, where 0.7 passed all three, and on-demand mirrors send 18% more refills.
+Most figures did not move, and `put` of small files got faster. On-demand mirrors send 18% more refills. **`peak` failed in two runs of three**, where 0.7 passed all three. In [ten more runs of each](#ten-more-runs-of-peak), the new code passed five and 0.7 eight. That is probably the host's noise, since the two are level when the host is quiet, but it is not proved.
 
 ## Method
 
@@ -55,9 +55,61 @@ The ratios of waits count the lost run as the worst.
 | Entitled reads refused, of 407,072 | 0; 0; 0 | 0; lost; 0 |  |
 
 - **The second run** exited with 1, and missed at least one entitled read. The report gives a miss an infinite wait, and our script failed on that value. So the waits, the number of misses and the name of the failed or void check are lost. In that run the cores waited 110 s for the host, against 4 to 12 in the other five. That is the likely cause, but we have only the whole run's total, and cannot show that it fell in this scenario.
-- **The third run** has no such excuse. It missed the target for p99 by 0.5 ms, and served every read. 0.7 came within 0.3 ms of that target, and its own runs differ by 0.8.
+- **The third run** waited only 6 s for the host. It missed the target for p99 by 0.5 ms, and served every read. 0.7 came within 0.3 ms of that target, and its own runs differ by 0.8.
 
-Two usable runs cannot tell a slower tail from noise. We read the changes to the scheduler, the peer and the client's read, and found no likely cause. A first read of a file now takes one more lock in the client, and a read that needs a thread for the disk first takes a permit. The scheduler's new rules act only after a fault or an overdue read. The next step is ten alternating runs of this scenario alone, with whole reports kept.
+Two usable runs cannot tell a slower tail from noise. We read the changes to the scheduler, the peer and the client's read, and found no likely cause. A first read of a file now takes one more lock in the client, and a read that needs a thread for the disk first takes a permit. The scheduler's new rules act only after a fault or an overdue read.
+
+The targets apply to reads of up to 64 KiB, while the table above gives the waits of all reads. In the runs below the two p99s differ by at most 0.25 ms, but for the void run.
+
+### Ten more runs of `peak`
+
+We timed fd4c3a65 against 06c7bffd, built as above, on an idle machine with 32 cores, again a virtual one whose host has other tenants. The commits took turns, 0.7 first, ten runs each, with no warm-up run. None was dropped or repeated. Each took about 20 s and played only this:
+
+```sh
+target/release/countdown-lab run scenarios/speed/peak.toml --out DIR
+```
+
+The figures come from `report.json`, where an infinite wait is `null`. We did not keep the whole reports. The last column is how long the machine's cores waited for the host's, in all, during that run.
+
+| fd4c3a65 | Verdict | p50 | p99 | p99.9 | First reads, p99 | Up to 64 KiB, p99 | Missed in the warm-up | Wait for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | pass | 1.47 | 4.86 | 7.29 | 1343 | 4.74 | 136 | 16.7 |
+| 2 | **failed** | 1.34 | 5.12 | 7.93 | 184 | 5.12 | 0 | 8.1 |
+| 3 | pass | 1.25 | 3.97 | 7.68 | 377 | 3.90 | 0 | 3.7 |
+| 4 | pass | 1.34 | 4.74 | 7.04 | 434 | 4.61 | 0 | 9.0 |
+| 5 | pass | 1.38 | 5.12 | 7.93 | 410 | 4.99 | 0 | 12.6 |
+| 6 | pass | 1.50 | 4.99 | 7.68 | 541 | 4.99 | 0 | 20.1 |
+| 7 | **void** | 2.81 | 65.53 | 217.09 | 1376 | 67.58 | 5,707 | 57.1 |
+| 8 | pass | 1.18 | 3.77 | 7.42 | 258 | 3.71 | 0 | 0.6 |
+| 9 | pass | 1.18 | 3.77 | 5.76 | 254 | 3.65 | 0 | 0.7 |
+| 10 | pass | 1.12 | 3.46 | 6.01 | 221 | 3.39 | 0 | 0.7 |
+| Median |  | 1.34 | 4.80 | 7.55 | 394 | 4.68 | 0 | 8.6 |
+
+| 06c7bffd | Verdict | p50 | p99 | p99.9 | First reads, p99 | Up to 64 KiB, p99 | Missed in the warm-up | Wait for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | pass | 1.22 | 4.03 | 6.14 | 238 | 3.90 | 0 | 5.4 |
+| 2 | pass | 1.15 | 3.90 | 6.53 | 164 | 3.84 | 0 | 18.7 |
+| 3 | **failed** | 1.44 | 5.76 | 8.70 | 193 | 5.76 | 0 | 22.4 |
+| 4 | **failed** | 2.11 | 8.06 | 11.78 | 242 | 8.06 | 0 | 35.7 |
+| 5 | **failed** | 1.76 | 6.40 | 8.96 | 467 | 6.27 | 0 | 27.6 |
+| 6 | **failed** | 2.69 | 10.49 | 19.97 | 672 | 10.24 | 2,590 | 72.8 |
+| 7 | **failed** | 1.66 | 6.91 | 10.24 | 225 | 6.78 | 0 | 40.1 |
+| 8 | pass | 1.22 | 4.09 | 7.29 | 336 | 3.97 | 0 | 1.1 |
+| 9 | pass | 1.15 | 3.58 | 6.01 | 254 | 3.52 | 0 | 0.4 |
+| 10 | pass | 1.12 | 3.46 | 5.12 | 279 | 3.33 | 0 | 0.4 |
+| Median |  | 1.33 | 4.93 | 8.00 | 248 | 4.87 | 0 | 20.6 |
+
+No run missed an entitled read after the scenario's own warm-up, and every leak was 0. A pass exited with 0, and the others with 1. Each failure was the check `targets`, for a p99 over 5 ms, and nothing else. The void run missed both targets, with a load generator that ran 7.4 ms late at p99.
+
+**The verdict: probably noise, and no slowdown is shown. A slowdown on a busy host is not ruled out.**
+
+- **0.7 fails too.** Its p99 ranged from 3.4 to 5.1 ms without the void run, so a target of 5 lies within its noise on this machine.
+- **Failures follow the host.** All six runs that waited more than 21 s for it missed the target, and 13 of the other 14 passed. The new code's median p99 of all reads is 1.03 times the old, and it was the slower in five rounds of ten.
+- **On a quiet host the two are level.** In the four runs of each that waited under 6 s, the p99 up to 64 KiB was 3.39 to 3.90 ms for 0.7, and 3.33 to 3.97 for the new code. Over all runs, the median processor time was 276 s and 274 s.
+- **But the new code failed more often:** five runs of ten against two that did not pass, and seven of 13 against two with the first three rounds. Chance gives such gaps with p = 0.35 and 0.10 (Fisher's exact test, two-sided). Its median p99.9 is also 1.06 times the old.
+- **The wait for the host is no independent witness.** Five of the six long waits fell on the new code, and in rounds 3 to 6 it failed while 0.7 passed in between. Code that wakes idle cores more often could itself wait more. The equal waits in rounds 8 to 10 speak against that, but we did not count wake-ups, and we chose the cuts at 6 and 21 s after seeing the figures.
+
+To close the question, run both on a machine that shares its cores with nobody, in random order, with and without a fixed competing load.
 
 ## `speed/new-jobs.toml`
 
