@@ -880,6 +880,7 @@ Those are model-labelled.
 - [A follower waited for an overwritten version, and was then refused](follower-waits-for-old-version.md)
 - [A hung disk used up the time that the publisher needed](hung-disk-uses-up-the-wait.md)
 - [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
+- [A read's last chance put off its refusal past 10 s](last-chance-prolongs-a-refusal.md)
 - [Reads in a cut ended 5 s after it had healed](late-socket-prolongs-a-read.md)
 - [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
 - [A program with over 256 leaves asked for routes before every read](many-leaves-ask-for-routes-at-every-read.md)
