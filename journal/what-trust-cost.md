@@ -162,3 +162,19 @@ Each run started a fresh `countdown up` cluster, with no mirrors of these shares
 | `put` of 256 MiB | 501; 461; 512 | 448; 503; 490 | 0.98 |
 
 The index of names costs nothing that shows here. `share` changed in other ways too, so this is not the index's cost by itself.
+
+## The independent fault check
+
+Seven runs of 60 s passed on a release build from shortly before the last fixes to mirrors, `put` and the scheduler. Each had four cores.
+
+| Seed | Profile | Faults | Worst leak |
+|---|---|---|---|
+| 31001 | `everything` | 43 | 44 |
+| 31002 | `whole` | 44 | 48 |
+| 31003 | `all-new` | 57 | 27 |
+| 31004 | `on-demand` | 80 | 43 |
+| 31005 | `old-home` | 54 | 0 |
+| 31006 | The studio's `studio` | 88 | 21 |
+| 31007 | The studio's `everything` | 77 | 32 |
+
+One earlier run, of a debug build on an overloaded machine, missed the 200 ms in 5 of 44 first reads. The controls with planted bugs were not played again.
