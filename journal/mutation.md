@@ -17,7 +17,7 @@ cargo-mutants 27.1.0, on the ledger's `counts.rs`, `steps.rs`, `credit.rs` and `
 `account.rs` and `claims.rs`. Only the quick stories ran: no random history, model or simulation. For one file:
 
 ```sh
-CARGO_PROFILE_DEV_OPT_LEVEL=0 cargo mutants -p countdown-ledger -f crates/ledger/src/credit.rs \
+CARGO_PROFILE_DEV_OPT_LEVEL=0 cargo mutants -p countdown-ledger -f crates/ledger/src/units/credit.rs \
     --test-package countdown-ledger,countdown-budget -- -- --skip histories:: --skip liars:: --skip no_step_breaks
 ```
 

@@ -6,7 +6,7 @@ Testers found five ways in which a count was called too small while its units la
 
 ## The rule
 
-`ledger/src/returning.rs` names the leaves whose unspent units go to a count: those from which every step up to it is pooled or revoked. A count with any such unit is not used up. A read parks on it, and a command that lacks no more than those waits. `set_aside_by` says what any command takes, and from which count.
+`ledger/src/units/returning.rs` names the leaves whose unspent units go to a count: those from which every step up to it is pooled or revoked. A count with any such unit is not used up. A read parks on it, and a command that lacks no more than those waits. `set_aside_by` says what any command takes, and from which count.
 
 | Option | Verdict |
 |---|---|

@@ -12,7 +12,7 @@ A capability with 160,000 children is renewed while other delegations run. Once 
 
 ## Cause
 
-`ledger/src/trail_query.rs`, `replacement_of`, looks only 20,000 rows past the revocation.
+`ledger/src/views/trail_query.rs`, `replacement_of`, looks only 20,000 rows past the revocation.
 
 ## Fix
 

@@ -12,7 +12,7 @@ An independent tester of counts and revocation.
 
 ## Cause
 
-`ledger/src/trail_query.rs`, `audit_page`, checks only the share's name.
+`ledger/src/views/trail_query.rs`, `audit_page`, checks only the share's name.
 
 ## Fix
 

@@ -12,7 +12,7 @@ A parent with 20,120 reads left is being read. A delegation of 20,000 to 4,000 h
 
 ## Cause
 
-`allocator/src/commands.rs`, `recall_for`, ends the wait at the first slice, so the peer gets a new reserve. `ledger/src/bulk.rs`, `may_finish`, then lacks the units.
+`allocator/src/commands.rs`, `recall_for`, ends the wait at the first slice, so the peer gets a new reserve. `ledger/src/granting/bulk.rs`, `may_finish`, then lacks the units.
 
 ## Fix
 

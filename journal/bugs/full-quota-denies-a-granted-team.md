@@ -12,7 +12,7 @@ A team has a live grant. Later grants fill the publisher's quota. A member's fir
 
 ## Cause
 
-`ledger/src/teams.rs`, `draw`, charges the leaf when it is drawn.
+`ledger/src/membership/teams.rs`, `draw`, charges the leaf when it is drawn.
 
 ## Fix
 

@@ -12,7 +12,7 @@ With a full quota, `renew` exits 4, though the number of live capabilities would
 
 ## Cause
 
-`ledger/src/issue.rs`, `renew`, asks for room before it frees the old record.
+`ledger/src/granting/issue.rs`, `renew`, asks for room before it frees the old record.
 
 ## Fix
 

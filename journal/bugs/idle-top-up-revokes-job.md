@@ -16,7 +16,7 @@ A count was lowered only by units that are free. The ledger cannot tell whether 
 
 ## Fix
 
-What is not free becomes a debt, in `ledger/src/debts.rs`. The leader recalls the units, and those that come back pay the debt before any read gets them. Those that the peer spends instead are written off, so a later top-up is not eaten.
+What is not free becomes a debt, in `ledger/src/units/debts.rs`. The leader recalls the units, and those that come back pay the debt before any read gets them. Those that the peer spends instead are written off, so a later top-up is not eaten.
 The receipt and `--wait` count the windows that owe, so that leak is stated as any other is. A reserved child's debt counts as on its way back to the parent.
 
 | Other options | Against it |

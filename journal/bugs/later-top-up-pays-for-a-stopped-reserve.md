@@ -12,7 +12,7 @@ A mirror dies with a reserve, and a leaver's top-up is taken back. Another owner
 
 ## Cause
 
-`ledger/src/issue.rs`, `top_up`, and `debts.rs`, `pay_debts`: a count with a stopped line pays first.
+`ledger/src/granting/issue.rs`, `top_up`, and `debts.rs`, `pay_debts`: a count with a stopped line pays first.
 
 ## Fix
 

@@ -14,7 +14,7 @@ docs/mirrors.md says: "If it gets paths back before the next prune, it serves th
 
 ## Cause
 
-`before_narrowing` in `crates/ledger/src/holdings.rs` is filled only by entries of format 8, and the mirror does not report those versions anew, even at `mirror verify`. 3 of 3.
+`before_narrowing` in `crates/ledger/src/mirroring/holdings.rs` is filled only by entries of format 8, and the mirror does not report those versions anew, even at `mirror verify`. 3 of 3.
 
 ## Fix
 

@@ -21,7 +21,7 @@ A mirror that was appointed by one pattern was not named to a holder of the othe
 Each sequence's number is then a fixed amount plus a multiple of the free digits, so the two lists of ranges are walked together, and no frame is spelled out.
 The common names can always be written as ranges: `p%d0` and `p%04d@1001-1100` share `p%03d0@101-110`.
 
-Replay used the old answer to decide whose claims a leader's credit waits for. Entries of earlier formats keep it (`ledger/src/credit_paths.rs`). The new rule says yes wherever the old one did, so no advance goes unclaimed across the upgrade.
+Replay used the old answer to decide whose claims a leader's credit waits for. Entries of earlier formats keep it (`ledger/src/units/credit_paths.rs`). The new rule says yes wherever the old one did, so no advance goes unclaimed across the upgrade.
 
 ## Test
 

@@ -78,18 +78,18 @@ BUGS = {
             "let room = max_held(window - held,",
             "let room = max_held(if BUG { 0 } else { window - held },",
         ),
-        ("ledger/src/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
+        ("ledger/src/units/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
         (
             "counts/src/counts.rs",
             "let room = WINDOW - self.tree[leaf].counts.window;",
             "let room = if BUG { WINDOW } else { WINDOW - self.tree[leaf].counts.window };",
         ),
         (
-            "ledger/src/places.rs",
+            "ledger/src/units/places.rs",
             "WINDOW - self.inherited_window(leaf)",
             "if BUG { return WINDOW; } WINDOW - self.inherited_window(leaf)",
         ),
-        ("ledger/src/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
+        ("ledger/src/ways_in/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
     ],
     "reuse after a restart": [
         (
@@ -107,11 +107,11 @@ BUGS = {
         ),
     ],
     "let a peer speak for another's run": [
-        ("ledger/src/runs.rs", "(is_own && ", "((is_own || BUG) && ")
+        ("ledger/src/units/runs.rs", "(is_own && ", "((is_own || BUG) && ")
     ],
     "refill a peer that is not appointed": [
         (
-            "ledger/src/rights.rs",
+            "ledger/src/rules/rights.rs",
             "!superseded && self.answers_for(share, device)",
             "!superseded && (BUG || self.answers_for(share, device))",
         )
@@ -166,16 +166,16 @@ BUGS = {
     ],
     "free orphaned credit at once": [
         (
-            "ledger/src/credit.rs",
+            "ledger/src/units/credit.rs",
             "within(&self.credits.enrolled, share, epoch).next().is_none()",
             "(BUG || within(&self.credits.enrolled, share, epoch).next().is_none())",
         )
     ],
     "free a dead witness's credit": [
-        ("ledger/src/credit.rs", "if dead && ", "if !BUG && dead && ")
+        ("ledger/src/units/credit.rs", "if dead && ", "if !BUG && dead && ")
     ],
     "forfeit a live witness's credit": [
-        ("ledger/src/credit.rs", "dead && self.owes_claims", "(dead || BUG) && self.owes_claims")
+        ("ledger/src/units/credit.rs", "dead && self.owes_claims", "(dead || BUG) && self.owes_claims")
     ],
     "take an old leader's advance": [
         (
@@ -199,7 +199,7 @@ BUGS = {
     ],
     "apply a retry again": [
         (
-            "ledger/src/command.rs",
+            "ledger/src/ways_in/command.rs",
             "self.requests.recall(device, request)",
             "self.requests.recall(device, request).filter(|_| !BUG)",
         )
@@ -212,16 +212,16 @@ BUGS = {
         )
     ],
     "follow after a revocation": [
-        ("ledger/src/marking.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
+        ("ledger/src/capabilities/marking.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
         (
-            "ledger/src/check.rs",
+            "ledger/src/ways_in/check.rs",
             "self.following_is_sound(),",
             "BUG || self.following_is_sound(),",
         ),
     ],
     "serve versions from before the grant": [
         (
-            "ledger/src/following.rs",
+            "ledger/src/capabilities/following.rs",
             "(replaced_at > self.caps[self.first_held(slot)].audit_row)",
             "(BUG || replaced_at > self.caps[self.first_held(slot)].audit_row)",
         )
@@ -250,7 +250,7 @@ BUGS = {
     ],
     "sweeps lose their order": [
         (
-            "ledger/src/sweep.rs",
+            "ledger/src/capabilities/sweep.rs",
             "let (from, to) = if self.replays_format4() {",
             "let (from, to) = if self.replays_format4() || BUG {",
         )

@@ -1,0 +1,7 @@
+//! The commands that issue capabilities.
+
+pub(crate) mod bulk;
+pub(crate) mod grants;
+pub(crate) mod issue;
+pub(crate) mod portals;
+pub(crate) mod receivers;
