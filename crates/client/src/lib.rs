@@ -72,13 +72,14 @@ pub use capability::Capability;
 pub use client::Client;
 pub use commands::{Announcement, Revoked};
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
+pub use countdown_copies::{
+    Changes, Existing, Extras, Inventory, Kept, KeptCopy, Progress, Shortfall, Updated,
+    has_attributes, set_attributes, timestamps, write_sparsely,
+};
 pub use countdown_scheduler::Depth;
 pub use deletion::{Cleared, Deletion};
 pub use described::Described;
-pub use download::{
-    Alongside, Changes, Existing, Extras, Kept, KeptCopy, Progress, Reply, Shortfall, Updated,
-    has_attributes, set_attributes, timestamps, write_sparsely,
-};
+pub use download::{Alongside, Reply};
 pub use fetcher::{Fetcher, Reach};
 pub use fixed_file::FixedFile;
 pub use invitation::Invitation;
@@ -92,7 +93,6 @@ pub use raw::RawPeer;
 pub use requests::has_requests;
 pub use status::LeafStatus;
 pub use upkeep::ANSWER_LIMIT;
-pub use walk::Inventory;
 
 /// What one unit reads.
 pub const BLOCK_BYTES: u64 = countdown_model::limits::OPERATION_BYTES as u64;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+pub(crate) use countdown_content::find_entry as find;
 use countdown_content::{Entry, FileEntry, Kind, Link, Modified};
 use countdown_model::Hash;
 
@@ -47,9 +48,4 @@ impl Listed {
     pub(crate) fn entry(&self, name: &str) -> Option<&Entry> {
         if let Self::Folder { entries, .. } = self { find(entries, name) } else { None }
     }
-}
-
-/// The entry called `name` among sorted `entries`.
-pub(crate) fn find<'a>(entries: &'a [Entry], name: &str) -> Option<&'a Entry> {
-    entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok().map(|at| &entries[at])
 }

@@ -222,6 +222,11 @@ fn steps(target: &str) -> impl Iterator<Item = &str> {
     target.split('/').filter(|step| !matches!(*step, "" | "."))
 }
 
+/// The entry called `name` among sorted `entries`.
+pub fn find_entry<'a>(entries: &'a [Entry], name: &str) -> Option<&'a Entry> {
+    entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok().map(|at| &entries[at])
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -64,7 +64,7 @@ pub use base::{
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
 pub use cores::map_on_all_cores;
-pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
+pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified, find_entry};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
     Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, Hold, LeftOut,

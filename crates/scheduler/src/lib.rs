@@ -14,6 +14,7 @@
 
 mod choice;
 mod connection;
+mod in_flight;
 mod leaf;
 mod peer;
 mod pool;
@@ -25,6 +26,7 @@ mod speed;
 pub mod timing;
 
 pub use connection::{ConnectionId, Frame, Settled};
+pub use in_flight::InFlight;
 pub use peer::{Fault, PeerId, Standing};
 pub use pool::Output;
 pub use read::{

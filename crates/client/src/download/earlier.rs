@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use countdown_content::{Kind, Listing, Proven, read_own_page};
+use countdown_copies::Mark;
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 
-use super::marks::Mark;
 use crate::Capability;
 use crate::disk_cache::DiskCache;
 

@@ -14,9 +14,9 @@ use std::ops::Range;
 
 use countdown_model::SharePath;
 use countdown_model::limits::WINDOW;
+use countdown_scheduler::InFlight;
 
 use super::parts::LONG_BYTES;
-use super::window::Window;
 use crate::cache::{Lru, lru, trim};
 use crate::{BLOCK_BYTES, Depth};
 
@@ -275,7 +275,7 @@ impl Coming {
 
 /// Takes as many `blocks` as fill a link of this `depth`.
 fn one_window(blocks: &mut impl Iterator<Item = Coming>, depth: Depth) -> Vec<Coming> {
-    let mut window = Window::default();
+    let mut window = InFlight::default();
     let next = || {
         let block = (depth.bytes > 0 && window.has_room(depth)).then(|| blocks.next())??;
         window.add(block.bytes);

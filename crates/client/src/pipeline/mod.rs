@@ -2,7 +2,6 @@
 //!
 //! | File | Job | Pure |
 //! |---|---|---|
-//! | `window` | How much is in flight, against the link's depth | Yes |
 //! | `forecast` | Which blocks a reader will want next | Yes |
 //! | `allowance`, `stake_log` | How many units may be risked on them, by all of a device's processes | |
 //! | `parts` | When a short read fetches less than a block | Yes |
@@ -21,7 +20,6 @@ mod spill;
 mod stake_log;
 mod store;
 mod stream;
-mod window;
 
 pub use allowance::count_with_parts;
 pub(crate) use allowance::sixteenth;
@@ -29,4 +27,3 @@ pub use blocks::BlockReader;
 pub use memory::Loan;
 pub use open_file::OpenFile;
 pub use store::Evicted;
-pub(crate) use window::Window;

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use countdown_model::{Refusal, SharePath};
+use countdown_scheduler::InFlight;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
-use super::window::Window;
 use crate::cache::{Flight, launch};
 use crate::{BLOCK_BYTES, Capability};
 
@@ -19,7 +19,7 @@ struct Rest {
     unasked: Range<u64>,
     /// Each with its length.
     asked: VecDeque<(Flight<Bytes>, u64)>,
-    window: Window,
+    window: InFlight,
 }
 
 impl Capability {

@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
+use countdown_copies::{Fetched, Standing};
 use countdown_model::delivery::{Content, Replace, require_writable};
 use countdown_model::{Refusal, Scope, SharePath};
 
 use super::plan::Change;
-use crate::download::{Fetched, Standing};
 
 #[derive(Default)]
 pub struct Narrowed {

@@ -8,6 +8,7 @@ mod task;
 use std::path::Path;
 use std::sync::Arc;
 
+use countdown_copies::{Candidate, Fetched};
 use countdown_model::command::{Command, Issue};
 use countdown_model::delivery::{
     self, Action, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver,
@@ -26,7 +27,6 @@ use self::edits::Narrowed;
 pub use self::plan::Change;
 pub use self::task::{Delivered, Put};
 use self::task::{Setback, Task, stopped};
-use crate::download::{Candidate, Fetched};
 use crate::queries::{ask, ask_all};
 use crate::status::says_revoked;
 use crate::timing::{FIRST_RETRY, MAX_STALL, PROGRESS_LIMIT};

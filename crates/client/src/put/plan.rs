@@ -6,12 +6,11 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_content::{FileEntry, map_on_all_cores};
+use countdown_copies::Fetched;
 use countdown_model::delivery::{
     Action, Content, Replace, Spelled, is_a_deleted_files_name, is_a_hidden_name, require_writable,
 };
 use countdown_model::{Refusal, Scope, escape};
-
-use crate::download::Fetched;
 
 /// What a delivery does at one path.
 #[derive(Clone, Debug)]

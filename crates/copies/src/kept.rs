@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 use super::base;
 use super::destination::{Destination, Done};
 use super::disk::{blocking, disk_refusal};
+use super::download::{MAX_CACHED_BYTES, download_to, open_destination, stopped};
 use super::drift::drifted;
 use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
@@ -29,9 +30,8 @@ use super::shortfall::{Scopes, Shortfall, all_folders};
 use super::sweep::Sweep;
 use super::tidy::Tidy;
 use super::visit::Visit;
-use super::{Existing, MAX_CACHED_BYTES, Progress, stopped};
-use crate::disk_cache::DiskCache;
-use crate::{Capability, Inventory};
+use super::{Existing, Progress};
+use crate::{Inventory, Remote};
 
 /// A folder that holds what a capability shows. It deletes only what it wrote itself, and only
 /// while that is still as it wrote it. The record of that is in the client's cache. A file that it
@@ -155,7 +155,7 @@ impl KeptCopy {
         Self { spared: Some(Arc::new(find)), ..self }
     }
 
-    /// Keeps the record that [`Capability::base_record`] gave, so that the copy can be edited and shared.
+    /// Keeps the record that [`Remote::base_record`] gave, so that the copy can be edited and shared.
     pub fn recording(self, base: Option<BaseRecord>) -> Self {
         Self { base, ..self }
     }
@@ -180,7 +180,7 @@ impl KeptCopy {
     /// If the folder has no record yet, notes which of its files match a listing that this device
     /// has cached, in case they are [adopted](Self::adopting). Listing a newer version overwrites
     /// those, so call this before anything else lists. [`Self::update`] calls it too.
-    pub async fn recognise(&mut self, version: &Capability) -> Result<(), Refusal> {
+    pub async fn recognise(&mut self, version: &impl Remote) -> Result<(), Refusal> {
         let top = Place::of(&SharePath::root(), false);
         if !self.destination.exists() {
             return Ok(());
@@ -216,7 +216,7 @@ impl KeptCopy {
 
     /// The part of [`Self::recognise`] that a [download](Self::download) needs too. For most folders it
     /// asks the group nothing.
-    pub async fn recall_modes(&self, version: &Capability) -> Result<(), Refusal> {
+    pub async fn recall_modes(&self, version: &impl Remote) -> Result<(), Refusal> {
         let places = version.cache_dir().zip(self.destination.canonicalize().ok());
         if places.is_some_and(|(cache_dir, top)| Record::any_lacks_modes(cache_dir, &top)) {
             self.recall_modes_into(&self.record(version).await?, version).await?;
@@ -227,7 +227,7 @@ impl KeptCopy {
     async fn recall_modes_into(
         &self,
         record: &Arc<Mutex<Record>>,
-        version: &Capability,
+        version: &impl Remote,
     ) -> Result<(), Refusal> {
         if !record.lock().lacks_modes() {
             return Ok(());
@@ -248,7 +248,7 @@ impl KeptCopy {
     /// also if the scope has a frame that the capability lacks.
     pub async fn require_paths(
         &self,
-        version: &Capability,
+        version: &impl Remote,
         inventory: &Inventory,
     ) -> Result<(), Refusal> {
         let scopes = self.scopes(version).await?;
@@ -263,7 +263,7 @@ impl KeptCopy {
     /// differs.
     pub async fn download(
         &mut self,
-        version: &Capability,
+        version: &impl Remote,
         mut inventory: Inventory,
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
@@ -282,12 +282,13 @@ impl KeptCopy {
         Ok(self.updated(progress, shortfall))
     }
 
-    /// Downloads `version`, which is a [fixed](Capability::fixed) handle of the same capability each
-    /// time. It stops as [`Capability::download_until`] does. After a failure, call it again with
+    /// Downloads `version`, which is a fixed handle of the same capability each
+    /// time. It fails once `stop` has completed and the blocks in flight are stored.
+    /// After a failure, call it again with
     /// that version or a later one.
     pub async fn update(
         &mut self,
-        version: &Capability,
+        version: &impl Remote,
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Updated, Refusal> {
@@ -321,7 +322,7 @@ impl KeptCopy {
     }
 
     /// What an update to `version` would delete. It changes nothing.
-    pub async fn doomed(&self, version: &Capability) -> Result<Vec<String>, Refusal> {
+    pub async fn doomed(&self, version: &impl Remote) -> Result<Vec<String>, Refusal> {
         if !self.destination.exists() {
             return Ok(Vec::new());
         }
@@ -354,14 +355,14 @@ impl KeptCopy {
     /// Downloads `inventory`, and records in the base what has arrived, even if not all has.
     async fn download_to(
         &self,
-        version: &Capability,
+        version: &impl Remote,
         (to, done): (&Destination, &Arc<Mutex<Done>>),
         inventory: Inventory,
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
         let wanted = self.base.as_ref().map(|_| base::entries(&inventory)).unwrap_or_default();
-        let progress = version.download_to(to.clone(), inventory, report, stop).await;
+        let progress = download_to(version, to.clone(), inventory, report, stop).await;
         self.note_base(to, (wanted, version.version()), done.clone(), progress.is_ok()).await?;
         progress
     }
@@ -391,7 +392,7 @@ impl KeptCopy {
     /// Brings the files of `inventory`, from other names in the copy if it can.
     async fn fetch(
         &mut self,
-        version: &Capability,
+        version: &impl Remote,
         changed: &Changed,
         mut inventory: Inventory,
         report: impl FnMut(&Progress),
@@ -448,7 +449,7 @@ impl KeptCopy {
     /// Opens the destination to write to it, and makes it if need be.
     async fn visit(
         &mut self,
-        version: &Capability,
+        version: &impl Remote,
         purpose: Purpose,
         inventory: &Inventory,
     ) -> Result<Visit, Refusal> {
@@ -466,7 +467,7 @@ impl KeptCopy {
 
     async fn look(
         &self,
-        version: &Capability,
+        version: &impl Remote,
         purpose: Purpose,
         inventory: &Inventory,
         changes: Arc<Mutex<Changes>>,
@@ -474,16 +475,16 @@ impl KeptCopy {
         let (overwrites, adopts) = (self.edits == Existing::Replace, self.adopts);
         let replaces = purpose == Purpose::Update || overwrites || adopts;
         let existing = if replaces { Existing::Replace } else { Existing::Refuse };
-        let mut to = version.destination(&self.destination, existing, MAX_CACHED_BYTES).await?;
+        let mut to =
+            open_destination(version, &self.destination, existing, MAX_CACHED_BYTES).await?;
         to.adapt_to(inventory, version.version().is_some());
         let (record, scopes) = (self.record(version).await?, self.scopes(version).await?);
         let spared = self.spared.clone();
-        if let Some(cache_dir) = version.cache_dir() {
-            let (cache, (share, origin)) =
-                (DiskCache::new(cache_dir, version.id()), self.share(version).await?);
-            let label = (share, origin.group, scopes.held.clone());
+        if version.cache_dir().is_some() {
+            let (version, (share, origin)) = (version.clone(), self.share(version).await?);
+            let held = scopes.held.clone();
             blocking(move || {
-                cache.set_label(&label);
+                version.label_listings(share, origin.group, held);
                 Ok(())
             })
             .await?;
@@ -520,12 +521,12 @@ impl KeptCopy {
 
     /// The share that this is a copy of. Only the first call asks the group, so one that is made beside
     /// the listing saves a round trip.
-    pub async fn share(&self, version: &Capability) -> Result<(ShareId, Origin), Refusal> {
+    pub async fn share(&self, version: &impl Remote) -> Result<(ShareId, Origin), Refusal> {
         self.share.get_or_try_init(|| version.share()).await.copied()
     }
 
     /// The destination must exist.
-    async fn record(&self, version: &Capability) -> Result<Arc<Mutex<Record>>, Refusal> {
+    async fn record(&self, version: &impl Remote) -> Result<Arc<Mutex<Record>>, Refusal> {
         let (top, last) = (self.destination.clone(), self.record.clone());
         let Some(cache_dir) = version.cache_dir().map(PathBuf::from) else {
             return Ok(last.unwrap_or_default());
@@ -546,7 +547,7 @@ impl KeptCopy {
         .await
     }
 
-    async fn scopes(&self, version: &Capability) -> Result<Scopes, Refusal> {
+    async fn scopes(&self, version: &impl Remote) -> Result<Scopes, Refusal> {
         Ok(Scopes { asked: self.known.scope.clone(), held: version.terms().await?.scope })
     }
 
@@ -566,17 +567,17 @@ impl KeptCopy {
 
     /// Deletes the cached listings of folders that are gone. A copy of everything knows all the
     /// folders that there are, so at first it also deletes those that went while it was not running.
-    async fn drop_old_listings(&mut self, version: &Capability) -> Result<(), Refusal> {
+    async fn drop_old_listings(&mut self, version: &impl Remote) -> Result<(), Refusal> {
         let is_first = !std::mem::replace(&mut self.has_succeeded, true);
         let keep = is_first && self.known.scope == Scope::everything();
         let gone = std::mem::take(&mut self.known.gone);
         let paths = if keep { self.known.folders.keys().cloned().collect() } else { gone };
-        let Some(cache_dir) = version.cache_dir().filter(|_| !paths.is_empty()) else {
+        if version.cache_dir().is_none() || paths.is_empty() {
             return Ok(());
-        };
-        let cache = DiskCache::new(cache_dir, version.id());
+        }
+        let version = version.clone();
         blocking(move || {
-            cache.thin(paths.iter(), keep);
+            version.thin_listings(&paths, keep);
             Ok(())
         })
         .await

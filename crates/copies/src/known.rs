@@ -5,16 +5,14 @@ use std::hash::Hash;
 use std::iter::successors;
 use std::sync::Arc;
 
-use countdown_content::{Entry, FileEntry, Kind};
+use countdown_content::{Entry, FileEntry, Kind, find_entry as find};
 use countdown_model::{Refusal, Scope, SharePath};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::destination::Done;
 use super::drift::Checked;
-use crate::listed::find;
-use crate::walk::{FailedPeers, LISTINGS_AT_ONCE};
-use crate::{Capability, Inventory, Listed};
+use crate::{Folder, Inventory, LISTINGS_AT_ONCE, Remote};
 
 /// The folders that differ from what is on disk, each before those in it, with their new entries.
 pub(super) type Changed = Vec<(SharePath, Arc<[Entry]>)>;
@@ -82,20 +80,19 @@ impl Known {
     }
 
     /// Lists the folders that changed, and gives what is new in them.
-    pub async fn compare(&self, version: &Capability) -> Result<(Changed, Inventory), Refusal> {
+    pub async fn compare<V: Remote>(&self, version: &V) -> Result<(Changed, Inventory), Refusal> {
         let (mut changed, mut inventory) = (Changed::new(), Inventory::default());
-        let (mut level, failed) = (vec![SharePath::root()], &FailedPeers::default());
+        let (mut level, walk) = (vec![SharePath::root()], &V::Walk::default());
         while !level.is_empty() {
-            let list = |path: SharePath| async move {
-                (failed.spare(version, &path, version.list(&path)).await, path)
-            };
+            let list =
+                |path: SharePath| async move { (version.folder_in(walk, &path).await, path) };
             let mut listings =
                 stream::iter(std::mem::take(&mut level)).map(list).buffered(LISTINGS_AT_ONCE);
             while let Some((listed, path)) = listings.next().await {
                 let Some(listed) = inventory.unless_skipped(listed)? else {
                     continue;
                 };
-                let Listed::Folder { entries, modified, .. } = listed else {
+                let Some(Folder { entries, modified }) = listed else {
                     return Err(Refusal::Corrupt(path));
                 };
                 let before = self.folders.get(&path).map_or(&[][..], |entries| entries);

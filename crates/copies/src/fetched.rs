@@ -16,7 +16,7 @@ use super::marks::{Claim, Identity, Mark, keeps_modes};
 use super::record::{Record, recorded_folder};
 
 /// A folder into which this device has downloaded some share.
-pub(crate) struct Candidate {
+pub struct Candidate {
     cache_dir: PathBuf,
     /// Where it was then.
     folder: PathBuf,
@@ -26,7 +26,7 @@ pub(crate) struct Candidate {
 }
 
 /// What a copy has last fetched or put at each path.
-pub(crate) struct Fetched {
+pub struct Fetched {
     record: Arc<Mutex<Record>>,
     guard: Guard,
     keeps_modes: bool,
@@ -34,7 +34,7 @@ pub(crate) struct Fetched {
 
 /// What a copy's record says of one of its files.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Standing {
+pub enum Standing {
     /// It is new, or differs from what the copy last had.
     Edited,
     /// It has the bytes that the copy last had, and a put has sent this path since the last download.

@@ -13,18 +13,16 @@ use std::sync::Arc;
 
 use countdown_content::FileEntry;
 use countdown_model::{Outcome, Refusal, SharePath};
+use countdown_scheduler::{Depth, InFlight};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::Instant;
 
 use super::Progress;
 use super::destination::Destination;
-use super::disk::{blocking, out_of_descriptors, sync_all};
+use super::disk::{blocking, interrupted, out_of_descriptors, sync_all};
 use super::partial::{Partial, Written};
-use crate::cache::interrupted;
-use crate::pipeline::{Window, sixteenth};
-use crate::timing::PROGRESS_LIMIT;
-use crate::{BLOCK_BYTES, Capability, Depth};
+use crate::{BLOCK_BYTES, Remote};
 
 /// Complete files that may be waiting for the disk. Each holds up to three descriptors.
 const MAX_UNNAMED: usize = 128;
@@ -33,10 +31,10 @@ const MAX_GROUP: usize = MAX_UNNAMED / 2;
 /// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
 pub(super) const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
-pub(super) struct Transfer<R> {
+pub(super) struct Transfer<V, R> {
     destination: Destination,
-    capability: Capability,
-    window: Window,
+    version: V,
+    window: InFlight,
     /// A kill loses the blocks in flight.
     most_in_flight: usize,
     /// Tells the scheduler what it may spend beyond the download's own units.
@@ -80,25 +78,25 @@ struct Stored {
     room: OwnedSemaphorePermit,
 }
 
-impl<R: FnMut(&Progress)> Transfer<R> {
+impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
     /// For a download that lacks this many `blocks`.
     pub fn new(
-        capability: &Capability,
+        version: &V,
         destination: Destination,
         blocks: u64,
         progress: Progress,
         report: R,
     ) -> Self {
-        let (capability, mut spare_units) = (capability.for_download(), JoinSet::new());
+        let (version, mut spare_units) = (version.for_download(), JoinSet::new());
         if progress.bytes - progress.bytes_done > BLOCK_BYTES {
-            spare_units.spawn(offer_spare_units(capability.clone(), blocks));
+            spare_units.spawn(version.clone().offer_spare_units(blocks));
         }
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSYNCED_BYTES)));
         Self {
             destination,
-            capability,
-            window: Window::default(),
-            most_in_flight: (blocks / 8).clamp(4, 16).max(sixteenth(blocks)) as usize,
+            version,
+            window: InFlight::default(),
+            most_in_flight: (blocks / 8).clamp(4, 16).max(V::may_waste(blocks)) as usize,
             _spare_units: spare_units,
             tasks,
             unnamed: 0,
@@ -128,16 +126,16 @@ impl<R: FnMut(&Progress)> Transfer<R> {
             if self.given_up.contains(&file.path) {
                 break;
             }
-            let (capability, file) = (self.capability.clone(), file.clone());
+            let (version, file) = (self.version.clone(), file.clone());
             let length = file.block_length(index);
             self.window.add(length);
             // A mirror takes any fault of its own machine for a lack of room, and tries again anyway.
             let (disk, is_users) = (self.disk.clone(), self.destination.guard.is_some());
             self.tasks.spawn(async move {
                 let (path, start) = (file.path.clone(), Instant::now());
-                let stored = store(&capability, file, index, disk).await.map_err(|refusal| {
+                let stored = store(&version, file, index, disk).await.map_err(|refusal| {
                     let is_starved = refusal.outcome() == Outcome::Unavailable
-                        && capability.pool().was_starved_since(start);
+                        && version.was_starved_since(start);
                     if is_starved && is_users { out_of_descriptors() } else { refusal }
                 });
                 Event::Stored(length, path, stored)
@@ -147,11 +145,11 @@ impl<R: FnMut(&Progress)> Transfer<R> {
     }
 
     /// Starts other `work` that spends units. [`Self::drain`] lets that land too.
-    pub fn spawn<Work>(&mut self, work: impl FnOnce(Capability) -> Work)
+    pub fn spawn<Work>(&mut self, work: impl FnOnce(V) -> Work)
     where
         Work: Future<Output = Result<(), Refusal>> + Send + 'static,
     {
-        let work = work(self.capability.clone());
+        let work = work(self.version.clone());
         self.tasks.spawn(async { Event::Done(work.await) });
     }
 
@@ -183,7 +181,7 @@ impl<R: FnMut(&Progress)> Transfer<R> {
             (None, _) => Ok(self.progress),
             // A mirror asks that by itself, for the whole version.
             (Some(Refusal::NotHere), Some(path)) if self.destination.guard.is_some() => {
-                Err(self.capability.explain_no_copy(&path, Refusal::NotHere, Instant::now()).await)
+                Err(self.version.why_no_copy(&path).await)
             }
             (Some(refusal), _) => Err(refusal),
         }
@@ -193,7 +191,7 @@ impl<R: FnMut(&Progress)> Transfer<R> {
         while let Some(joined) = self.tasks.try_join_next() {
             self.settle(joined);
         }
-        let depth = self.capability.depth();
+        let depth = self.version.depth();
         let depth = Depth { reads: depth.reads.min(self.most_in_flight), ..depth };
         while (!self.window.has_room(depth) || self.unnamed >= MAX_UNNAMED)
             && let Some(joined) = self.tasks.join_next().await
@@ -249,7 +247,8 @@ impl<R: FnMut(&Progress)> Transfer<R> {
     /// say which it is. So the download goes on for as long as it makes progress.
     fn may_skip(&mut self, refusal: &Refusal) -> bool {
         if matches!(refusal, Refusal::NotHere | Refusal::OtherCopiesStopped(..)) {
-            return self.unserved_since.get_or_insert_with(Instant::now).elapsed() < PROGRESS_LIMIT;
+            return self.unserved_since.get_or_insert_with(Instant::now).elapsed()
+                < V::PROGRESS_LIMIT;
         }
         refusal.concerns_one_file()
     }
@@ -280,11 +279,6 @@ impl<R: FnMut(&Progress)> Transfer<R> {
     }
 }
 
-async fn offer_spare_units(capability: Capability, needed: u64) {
-    let left = capability.status().await.map_or(0, |it| it.units.free + it.units.outstanding);
-    capability.set_spare_units(left.saturating_sub(needed).min(sixteenth(left)));
-}
-
 async fn seal_and_name(to: Destination, group: Vec<Complete>) -> Vec<Result<Option<()>, Refusal>> {
     let count = group.len();
     let named = async {
@@ -299,13 +293,12 @@ async fn seal_and_name(to: Destination, group: Vec<Complete>) -> Vec<Result<Opti
 }
 
 async fn store(
-    capability: &Capability,
+    version: &impl Remote,
     file: Arc<Partial>,
     index: u64,
     disk: Arc<Semaphore>,
 ) -> Result<Stored, Refusal> {
-    capability.remember_entry(file.source(), file.entry);
-    let block = capability.block(file.source(), index * BLOCK_BYTES).await?;
+    let block = version.block(file.source(), file.entry, index * BLOCK_BYTES).await?;
     let room = disk.acquire_many_owned(block.len() as u32).await.expect("it is never closed");
     blocking(move || Ok(Stored { written: file.store(index, &block)?, file, room })).await
 }

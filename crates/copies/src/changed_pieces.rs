@@ -5,13 +5,10 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use countdown_content::{
     FEWEST_PIECES, PieceHash, PieceSearch, Probe, ProvenRuns, map_on_all_cores,
 };
 use countdown_model::Refusal;
-use countdown_model::read::Operation;
-use countdown_model::refill::Terms;
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
@@ -19,7 +16,7 @@ use super::Progress;
 use super::disk::blocking;
 use super::partial::Partial;
 use super::transfer::{MAX_UNSYNCED_BYTES, Transfer};
-use crate::{BLOCK_BYTES, Capability};
+use crate::{BLOCK_BYTES, Remote};
 
 /// The pieces that are read, hashed or copied side by side.
 const AT_ONCE: usize = MAX_UNSYNCED_BYTES / BLOCK_BYTES as usize;
@@ -27,7 +24,7 @@ const AT_ONCE: usize = MAX_UNSYNCED_BYTES / BLOCK_BYTES as usize;
 /// Fills in some of the missing `blocks` of `file`, and returns the others. A read that fails only ends
 /// the search: the download meets that failure again, and deals with it.
 pub(super) async fn reuse(
-    transfer: &mut Transfer<impl FnMut(&Progress)>,
+    transfer: &mut Transfer<impl Remote, impl FnMut(&Progress)>,
     file: &Arc<Partial>,
     blocks: Vec<u64>,
 ) -> Result<Vec<u64>, Refusal> {
@@ -59,7 +56,7 @@ pub(super) async fn reuse(
 }
 
 async fn search_and_copy(
-    transfer: &mut Transfer<impl FnMut(&Progress)>,
+    transfer: &mut Transfer<impl Remote, impl FnMut(&Progress)>,
     earlier: &Arc<EarlierTake>,
     search: &mut PieceSearch,
     first: (Probe, ProvenRuns),
@@ -94,15 +91,17 @@ async fn search_and_copy(
 
 /// Makes the reads side by side, and returns those that succeeded. A whole piece is stored.
 async fn read_all(
-    transfer: &mut Transfer<impl FnMut(&Progress)>,
+    transfer: &mut Transfer<impl Remote, impl FnMut(&Progress)>,
     file: &Arc<Partial>,
     search: &mut PieceSearch,
     probes: Vec<Probe>,
 ) -> Vec<(Probe, ProvenRuns)> {
     let start = |probe: Probe| {
         let ((proof, proven), file) = (oneshot::channel(), file.clone());
-        transfer.spawn(move |capability| async move {
-            let Ok((runs, body)) = read(&capability, &file, probe).await else { return Ok(()) };
+        transfer.spawn(move |version| async move {
+            let Ok((runs, body)) = version.probe(file.source(), file.entry, probe).await else {
+                return Ok(());
+            };
             if probe.is_whole {
                 let length = file.block_length(probe.piece) as usize;
                 blocking(move || file.store(probe.piece, &body[..length])).await?;
@@ -119,21 +118,6 @@ async fn read_all(
         transfer.on_fetched(file.block_length(probe.piece));
     }
     proofs
-}
-
-async fn read(
-    capability: &Capability,
-    file: &Partial,
-    probe: Probe,
-) -> Result<(ProvenRuns, Bytes), Refusal> {
-    let (path, offset) = (file.source(), probe.piece * BLOCK_BYTES);
-    let length = if probe.is_whole { BLOCK_BYTES as u32 } else { 1 };
-    let verify = |_: &Terms, body: Bytes| {
-        Some((ProvenRuns::verify(file.entry, probe.piece, length, &body).ok()?, body))
-    };
-    capability.remember_entry(path, file.entry);
-    let operation = Operation::Read { path: path.clone(), offset, length, known_entry: true };
-    capability.fetch(path, capability.known(path), operation, &verify).await
 }
 
 /// It may be a file of the user's, which can change or fail at any time. That only costs units.

@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 
-use crate::cache::interrupted;
-
 /// A disk whose syncs take 5 ms can then take 12,800 files a second.
 const SYNCS_AT_ONCE: usize = 64;
 
@@ -35,6 +33,10 @@ pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
 ) -> Result<T, Refusal> {
     spawn_blocking(work).await.map_err(interrupted)?
+}
+
+pub(crate) fn interrupted(error: tokio::task::JoinError) -> Refusal {
+    Refusal::Unavailable(format!("the work was interrupted ({error}); try again"))
 }
 
 pub(super) fn out_of_descriptors() -> Refusal {

@@ -1,14 +1,14 @@
-//! The reads that one reader has in flight. Pure.
+//! The reads that one reader has in flight.
 
 use crate::Depth;
 
 #[derive(Default)]
-pub(crate) struct Window {
+pub struct InFlight {
     bytes: u64,
     reads: usize,
 }
 
-impl Window {
+impl InFlight {
     /// Whether a link of this `depth` has a use for another read. One read always fits.
     pub fn has_room(&self, depth: Depth) -> bool {
         self.reads == 0 || (self.bytes < depth.bytes && self.reads < depth.reads)

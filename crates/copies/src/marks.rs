@@ -27,7 +27,7 @@ const OVERLAY: u32 = 0x794c_7630;
 /// What a name holds, in short. As it is made, it says only that this was found there. That is also
 /// all that the marks of release 0.4 prove.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Mark(pub Key);
+pub struct Mark(pub(crate) Key);
 
 /// Tells a file from another with the same bytes, as far as its file system can.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -48,17 +48,17 @@ pub(super) enum Claim {
 }
 
 impl Mark {
-    pub const FOLDER: Self = Self([0; 16]);
+    pub(crate) const FOLDER: Self = Self([0; 16]);
     /// On the top folder: the files from before there was a record have been looked for.
-    pub const SEARCHED: Self = Self([1; 16]);
+    pub(crate) const SEARCHED: Self = Self([1; 16]);
     /// At a file's [place for modes](super::record::Place::of_mode): the share has it executable.
-    pub const EXECUTABLE: Self = Self([2; 16]);
+    pub(crate) const EXECUTABLE: Self = Self([2; 16]);
     /// At the top folder's place for modes: the record has those marks, as one of release 0.6 has not.
-    pub const HAS_MODES: Self = Self([3; 16]);
+    pub(crate) const HAS_MODES: Self = Self([3; 16]);
     /// The opposite of [`Self::EXECUTABLE`], in a record that lacks [`Self::HAS_MODES`].
-    pub const PLAIN: Self = Self([4; 16]);
+    pub(crate) const PLAIN: Self = Self([4; 16]);
     /// In place of [`Self::HAS_MODES`]: such marks have been made from the cached listings.
-    pub const MODES_SOUGHT: Self = Self([5; 16]);
+    pub(crate) const MODES_SOUGHT: Self = Self([5; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {
@@ -68,27 +68,27 @@ impl Mark {
         }
     }
 
-    pub fn file(hash: Hash) -> Self {
+    pub(crate) fn file(hash: Hash) -> Self {
         Self(std::array::from_fn(|at| hash.0[at]))
     }
 
-    pub fn link(target: &[u8]) -> Self {
+    pub(crate) fn link(target: &[u8]) -> Self {
         Self::file(Hash(blake3::derive_key("countdown copy link", target)))
     }
 
     /// The copy wrote this content as that very file.
-    pub fn written(self, Identity(identity): Identity) -> Self {
+    pub(crate) fn written(self, Identity(identity): Identity) -> Self {
         let (inode, born) = identity.unwrap_or_default();
         self.with(&[&inode.to_le_bytes()[..], &born.to_le_bytes()].concat())
     }
 
     /// The copy is about to make this link or folder, which has no identity yet.
-    pub fn intended(self) -> Self {
+    pub(crate) fn intended(self) -> Self {
         self.with(b"intended")
     }
 
     /// A put has sent this content, or an edit of it. To a download it is merely found.
-    pub fn put(self) -> Self {
+    pub(crate) fn put(self) -> Self {
         self.with(b"put")
     }
 
@@ -100,12 +100,12 @@ impl Mark {
         self.with(b"unlabelled")
     }
 
-    pub fn content(self) -> [u8; CONTENT_BYTES] {
+    pub(crate) fn content(self) -> [u8; CONTENT_BYTES] {
         std::array::from_fn(|at| self.0[at])
     }
 
     /// What this mark says of a thing that has `content` and `identity`.
-    pub fn claim(self, content: Self, identity: Identity) -> Claim {
+    pub(crate) fn claim(self, content: Self, identity: Identity) -> Claim {
         // A file that had no identity when it was written is known by its bytes alone.
         let written =
             [content.written(identity), content.written(Identity(None)), content.intended()];

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use countdown_content::Entry;
+use countdown_content::find_entry as find;
 use countdown_model::{Refusal, Scope, SharePath};
 
 use super::clear::Cleared;
@@ -17,7 +18,6 @@ use super::guard::{Guard, child_of};
 use super::marks::Claim;
 use super::shortfall::Scopes;
 use super::working::{is_folder, look, names_in};
-use crate::listed::find;
 
 pub(super) struct Sweep {
     pub destination: Destination,
