@@ -75,6 +75,7 @@ fn main() {
 }
 
 fn run(cli: Cli, out: Output) -> Result<()> {
+    countdown_host::descriptors::grow_table();
     daemon::prepare_process()?;
     if !cli.command.runs_users_command() {
         daemon::keep_descriptors_from_children();

@@ -1,8 +1,9 @@
 //! What Countdown needs from the machine that it runs on: durable small files, the machine's and the
 //! boot's identity, locks in the runtime folder, dedicated threads, bounded waits for a disk, the
-//! allocator's setting, and who is writing to a file.
+//! settings of the allocator and of descriptors, and who is writing to a file.
 
 pub mod deep;
+pub mod descriptors;
 pub mod disk_queue;
 pub mod durable;
 pub mod errands;

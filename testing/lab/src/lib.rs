@@ -81,6 +81,10 @@ pub fn main() -> ExitCode {
 /// Returns whether the run, if there was one, passed.
 fn execute(command: Command) -> Result<bool> {
     process::raise_file_limit()?;
+    // The program that a tether becomes would keep its table.
+    if !matches!(command, Command::Tether { .. }) {
+        countdown_host::descriptors::grow_table();
+    }
     match command {
         Command::Run(args) => {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
