@@ -10,6 +10,7 @@ use countdown_client::{Capability, Client};
 use countdown_mirror::Awaited;
 use countdown_model::command::Issue;
 use countdown_model::{Name, Refusal, Scope, SharePath, limits};
+use countdown_publishing::Sharing;
 use futures::future::try_join_all;
 use indicatif::HumanBytes;
 use serde::Serialize;
@@ -149,7 +150,7 @@ fn make_up(reel: &Path) -> Result<Vec<SharePath>> {
 
 async fn publish(admin: &Context, owner: &Client, name: &Name, reel: &Path) -> Result<()> {
     let library = admin.library()?;
-    let version = library.share(name, reel, drop)?.version;
+    let version = Sharing::new(&library).share(name, reel, drop)?.version;
     let id = owner.publish(name.clone(), version).await?;
     library.bind(name, version.root, id)?;
     for number in 1..=SHAPE.peers {

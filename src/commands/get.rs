@@ -8,15 +8,17 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
-use countdown_content::{RECORD_FOLDER, Record};
+use countdown_content::RECORD_FOLDER;
 use countdown_model::{Backoff, Outcome, Refusal, Scope, SharePath, escape};
+use countdown_publishing::Record;
 use futures::FutureExt;
 use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::scope::Contents;
-use super::served::{self, resolved, way_from};
+use super::served;
+use super::served::{resolved, way_from};
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::input::{Paths, Selection, shown};

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use countdown_mirror::{LastPublished, is_a_mirrors_own};
 use countdown_model::{Name, Refusal, Scope};
+use countdown_publishing::Sharing;
 use serde_json::json;
 
 use super::inspect::brief;
@@ -43,8 +44,7 @@ impl Receive {
         }
         let folder = self.folder(context, &client)?;
         let turn = PublishingTurn::take(&context.home, name, &folder).await?;
-        context
-            .library()?
+        Sharing::new(&context.library()?)
             .note_disks(name, &folder, client.group().roster().group)
             .map_err(Refusal::from)?;
         let before = client.receiving().await?.into_iter().find(|it| it.share == *name);
@@ -83,7 +83,7 @@ impl Receive {
         let earlier = countdown_receiver::areas(client, home)?.remove(name).map(|area| area.top);
         let (library, group) = (context.library()?, client.group().roster().group);
         let mut shared = LastPublished::of(home, name).folders();
-        shared.retain(|folder| library.has_record(name, folder, group));
+        shared.retain(|folder| Sharing::new(&library).has_record(name, folder, group));
         let only = if shared.len() == 1 { shared.pop_first() } else { None };
         let Some(folder) = self.folder.clone().or(earlier).or(only) else {
             let why = format!("cannot tell which folder of this device has `{name}`; add --folder");
@@ -91,7 +91,7 @@ impl Receive {
         };
         let why = if is_a_mirrors_own(home, &folder) {
             "is a mirror's own, and changes with its share; name a folder that you have shared"
-        } else if !library.has_record(name, &folder, group) {
+        } else if !Sharing::new(&library).has_record(name, &folder, group) {
             "has no record of that share; check that its disk is mounted, and share it first; if it has \
              moved, add --folder"
         } else {

@@ -4,8 +4,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::Excludes;
-use countdown_host::mounts::{self, Mount};
+use countdown_host::mounts;
+use countdown_host::mounts::Mount;
+use countdown_publishing::Excludes;
 
 /// Differs once the folder is swapped, a disk in it is mounted or unmounted, or its ignore file
 /// changes. That may be a link to where no watch sees it.

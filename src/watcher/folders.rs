@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use countdown_content::{Excludes, Watched};
+use countdown_content::Watched;
 use countdown_host::writers::is_local;
 use countdown_model::{Refusal, Scope, SharePath};
+use countdown_publishing::Excludes;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 

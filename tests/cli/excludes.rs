@@ -3,7 +3,8 @@
 use std::fs;
 
 use countdown_client::Client;
-use countdown_content::{Excludes, Library, ShareOptions};
+use countdown_content::Library;
+use countdown_publishing::{Excludes, ShareOptions, Sharing};
 
 use crate::common::{BINARY, Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
@@ -436,7 +437,10 @@ fn with_a_rule_that_only_its_publisher_knew() -> Cluster {
     let library = Library::open(home.join("library")).unwrap();
     let excludes = Some(Excludes::new("budget", &[], &[]).into());
     let options = ShareOptions { excludes, ..ShareOptions::default() };
-    let version = library.share_with(&name, cluster.path("reel"), &options, drop).unwrap().version;
+    let version = Sharing::new(&library)
+        .share_with(&name, cluster.path("reel"), &options, drop)
+        .unwrap()
+        .version;
     let publish = async { Client::open(&home).unwrap().publish(name.clone(), version).await };
     let id = tokio::runtime::Runtime::new().unwrap().block_on(publish).unwrap();
     library.bind(&name, version.root, id).unwrap();

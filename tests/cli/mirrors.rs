@@ -6,6 +6,7 @@ use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::Issue;
 use countdown_model::{Name, Scope};
+use countdown_publishing::Sharing;
 use serde_json::json;
 
 use crate::common::{Cluster, MIB, copy_folder, eventually, noise, write};
@@ -310,7 +311,8 @@ fn as_admin(cluster: &Cluster, work: impl AsyncFnOnce(&Client)) {
 /// What a `share` of `reel` has done if it is killed as its version commits.
 async fn publish(cluster: &Cluster, client: &Client) {
     let library = Library::open(cluster.path("homes/admin/library")).unwrap();
-    let version = library.share(&name("reel"), cluster.path("reel"), drop).unwrap().version;
+    let version =
+        Sharing::new(&library).share(&name("reel"), cluster.path("reel"), drop).unwrap().version;
     library.bind(&name("reel"), version.root, 0).unwrap();
     client.publish(name("reel"), version).await.unwrap();
 }

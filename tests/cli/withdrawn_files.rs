@@ -2,6 +2,7 @@
 
 use countdown_client::Client;
 use countdown_content::Library;
+use countdown_publishing::Sharing;
 
 use crate::common::{Cluster, write};
 use crate::folder_in_use::names;
@@ -161,7 +162,8 @@ fn it_stays_out_if_an_earlier_release_withdrew_it_many_versions_ago() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::open(&admin.home).unwrap();
         for take in 0..22 {
-            let version = library.share(&name, cluster.path("reel"), drop).unwrap().version;
+            let version =
+                Sharing::new(&library).share(&name, cluster.path("reel"), drop).unwrap().version;
             let id = client.publish(name.clone(), version).await.unwrap();
             library.bind(&name, version.root, id).unwrap();
             shell(&cluster, &format!("rm -f reel/bid; echo {take} > reel/kept"));

@@ -17,6 +17,7 @@ use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::Issue;
 use countdown_model::{Refusal, SharePath};
+use countdown_publishing::Sharing;
 use stage::{FILES, Stage, contents, name};
 use tempfile::TempDir;
 
@@ -93,16 +94,19 @@ async fn the_library_serves_every_file(stage: &Stage, folder: &Path, fixture: &P
     let manifest = library.manifest(share.id, share.newest.root)?;
     assert_eq!((manifest.version(), library.newest(share.id)?), (share.newest, Some(share.newest)));
     // Sharing again adds the times, and leaves that version served.
-    let again = library.share(&name("reel"), stage::reel()?, drop)?.version;
+    let again = Sharing::new(&library).share(&name("reel"), stage::reel()?, drop)?.version;
     assert_eq!((again.files, again.bytes), (share.newest.files, share.newest.bytes));
     assert_eq!(library.manifest(share.id, share.newest.root)?.encoded(), manifest.encoded());
     // Only a library with the stored key comes to the same root, so the key was read. The folder is
     // shared under another name, as folders that did not change keep an earlier release's hashes.
-    let anew = library.share(&name("anew"), stage::reel()?, drop)?.version;
+    let anew = Sharing::new(&library).share(&name("anew"), stage::reel()?, drop)?.version;
     let root_with = |key: Option<&str>| -> Result<_> {
         let empty = TempDir::new()?;
         key.map(|key| fs::copy(fixture.join(key), empty.path().join("key"))).transpose()?;
-        Ok(Library::open(&empty)?.share(&name("anew"), stage::reel()?, drop)?.version.root)
+        Ok(Sharing::new(&Library::open(&empty)?)
+            .share(&name("anew"), stage::reel()?, drop)?
+            .version
+            .root)
     };
     assert_eq!(root_with(Some("owner/library/key"))?, anew.root);
     assert_ne!(root_with(None)?, anew.root);

@@ -19,6 +19,7 @@ use countdown_model::mirror::{CopyReport, CopyState};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{Hash, Refusal, RunId, Scope};
+use countdown_publishing::Sharing;
 use countdown_wire::{Group, RefillEvent};
 use futures::future::{join_all, try_join_all};
 use people::Cast;
@@ -294,7 +295,7 @@ async fn hold_units(peer: &Group, needs: &[Report]) -> Result<()> {
 async fn share_and_download_in_part(stage: &Stage, folder: &Path) -> Result<()> {
     let (owner, library) =
         (stage.client("owner")?, Library::open(stage.home("owner").library_dir())?);
-    let version = library.share(&name("reel"), stage::reel()?, drop)?.version;
+    let version = Sharing::new(&library).share(&name("reel"), stage::reel()?, drop)?.version;
     library.bind(&name("reel"), version.root, owner.publish(name("reel"), version).await?)?;
     let peer = stage.peer().await?;
 

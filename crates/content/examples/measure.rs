@@ -17,6 +17,7 @@ use countdown_content::{
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{DeviceId, Hash, Scope, SharePath};
+use countdown_publishing::Sharing;
 use rayon::prelude::*;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -70,7 +71,7 @@ fn make(folder: &str, files: u64, bytes: usize) -> Result {
 fn share(library: &str, folder: &str) -> Result {
     let (start, name) = (Instant::now(), "measured".parse()?);
     let library = Library::open(library)?;
-    let shared = library.share(&name, folder, |_| {})?;
+    let shared = Sharing::new(&library).share(&name, folder, |_| {})?;
     library.bind(&name, shared.version.root, 0)?;
     eprintln!(
         "hashed {} bytes in {:.3?}; {}",

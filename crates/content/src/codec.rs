@@ -2,7 +2,7 @@
 
 /// The input ended inside a field.
 #[derive(Debug)]
-pub(crate) struct Truncated;
+pub struct Truncated;
 
 impl From<Truncated> for BadProof {
     fn from(_: Truncated) -> Self {
@@ -11,7 +11,7 @@ impl From<Truncated> for BadProof {
 }
 
 /// Takes fields off the front of a slice.
-pub(crate) struct Reader<'a>(pub &'a [u8]);
+pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
     pub fn take(&mut self, length: usize) -> Result<&'a [u8], Truncated> {
@@ -63,14 +63,14 @@ pub(crate) fn write_text(text: &[u8], out: &mut Vec<u8>) {
 }
 
 /// A magic and the one version of a format that this build reads and writes.
-pub(crate) struct Format {
+pub struct Format {
     pub magic: [u8; 8],
     pub version: u32,
 }
 
 /// Why bytes are not in a [`Format`].
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Foreign {
+pub enum Foreign {
     #[error("it does not start with the expected magic")]
     Magic,
     #[error("it has format version {0}, which this build does not read; upgrade Countdown")]

@@ -15,7 +15,7 @@ pub(crate) fn has_pool() -> bool {
 }
 
 /// Makes this thread a pool by itself if rayon's could not start, so that its parallel calls work.
-pub(crate) fn ensure_a_pool() {
+pub fn ensure_a_pool() {
     if rayon::current_thread_index().is_none() && !has_pool() {
         // The thread cannot leave that pool again, so the pool must last.
         std::mem::forget(

@@ -57,7 +57,7 @@ impl Unserved {
 
 /// [`Unserved`], or a problem that its source has yet to record.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Fault {
+pub enum Fault {
     #[error(transparent)]
     Unserved(#[from] Unserved),
     #[error("{0}")]

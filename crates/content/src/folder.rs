@@ -37,7 +37,7 @@ const INDEXED: u8 = 0x80;
 const INDEXED_COUNT: u32 = 1 << 31;
 
 #[derive(Clone)]
-pub(crate) struct Folder {
+pub struct Folder {
     pub key: FolderKey,
     pub modified: Option<Modified>,
     pub rows: Vec<Row>,
@@ -48,7 +48,7 @@ pub(crate) struct Folder {
 
 /// What opens the summary of one state of one folder.
 #[derive(Clone, Copy)]
-pub(crate) struct FolderKey {
+pub struct FolderKey {
     pub secret: [u8; 32],
     /// The root of its name index.
     pub names: Option<Value>,
@@ -56,7 +56,7 @@ pub(crate) struct FolderKey {
 
 /// The size of a folder with all that lies below it.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Totals {
+pub struct Totals {
     pub files: u64,
     pub bytes: u64,
     /// What it takes in an encoded manifest.

@@ -9,7 +9,7 @@ pub(crate) type Salt = [u8; 16];
 
 /// What the folder above knows of a folder: enough to prove its time, and no name in it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum FolderRef {
+pub enum FolderRef {
     Dated { summary: Value, top: Value, modified: Modified },
     Undated(Value),
 }

@@ -23,7 +23,6 @@
 //! ```
 
 mod absence;
-mod base;
 mod block_mac;
 mod cache;
 mod codec;
@@ -50,28 +49,22 @@ mod row;
 mod sectors;
 mod shape;
 mod source;
+pub mod store;
 mod survey;
 mod tree;
 mod verified_tree;
 mod verify;
 
 pub use absence::{Absence, granted_folder_above, verify_absence};
-pub use base::identity as folder_identity;
-pub use base::{
-    Allowed, Change, Deletions, LastRecord, LastShared, LaterWork, Merge, RECORD_FOLDER, Record,
-    RecordDir, take_folders_turn,
-};
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
 pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified, find_entry};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
-    Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, Hold, LeftOut,
-    Library, LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Overlaid, Overlay, Pass,
-    Problem, Progress, Proposal, Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings,
-    Survey, Unshareable, Watched, Whence, Withheld, Withhold, Written, has_stores, mark_of_path,
-    object_path, originals_in,
+    Adopted, Catalog, DEFAULT_SETTLE, Files, Hashes, LeftOut, Library, LibraryError, Loss,
+    Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, STORES, STORES_MARK, Survey, Unshareable,
+    Watched, Whence, Written, has_stores, mark_of_path, object_path, originals_in,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;
@@ -85,5 +78,7 @@ pub use source::{Need, Partial, Source, Wait};
 pub use survey::Measure;
 pub use verify::{Verified, read_own_page, verify_page, verify_read};
 
+/// The folder, at the top of a shared folder or a copy, that holds its records. No version has this name.
+pub const RECORD_FOLDER: &str = ".countdown";
 /// Starts the name of a file that gave way to a download in an owner's copy. No version has it.
 pub const KEPT_PREFIX: &str = ".countdown-kept-";

@@ -22,7 +22,7 @@ const TAG_BYTES: usize = 17;
 
 /// Hashes the names of one folder.
 #[derive(Clone, Copy)]
-pub(crate) struct Tags {
+pub struct Tags {
     key: [u8; 32],
     buckets: u32,
 }
@@ -40,7 +40,7 @@ pub(crate) struct NameIndex {
 
 /// What a bucket shows of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Named {
+pub enum Named {
     Nothing,
     File,
     FolderOrLink,

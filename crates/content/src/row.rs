@@ -31,7 +31,7 @@ const SPARSE: u8 = 8;
 
 /// A peer keeps a million of these, so whatever few rows have is boxed.
 #[derive(Clone)]
-pub(crate) struct Row {
+pub struct Row {
     /// Canonical. A folder's rows are sorted by it.
     pub name: CompactString,
     spelling: Option<Box<Box<str>>>,
@@ -40,7 +40,7 @@ pub(crate) struct Row {
 
 /// What a leaf commits to besides its name.
 #[derive(Clone)]
-pub(crate) enum Target {
+pub enum Target {
     File(FileEntry),
     Folder(Box<FolderRef>),
     Link(Link),
@@ -107,7 +107,7 @@ impl Row {
 }
 
 /// The canonical form of a name.
-pub(crate) fn canonical(spelled: &str) -> Cow<'_, str> {
+pub fn canonical(spelled: &str) -> Cow<'_, str> {
     if spelled.is_ascii() { spelled.into() } else { spelled.nfc().collect() }
 }
 

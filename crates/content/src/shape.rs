@@ -9,7 +9,7 @@ pub(crate) const VALUE_BYTES: u64 = 32;
 
 /// A node, named by the leaves `start..end` below it. Never empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Span {
+pub struct Span {
     pub start: u64,
     pub end: u64,
 }

@@ -57,7 +57,7 @@ pub(crate) fn measure<'a>(top: impl Node<'a>, scope: &Scope) -> Result<Measure, 
 }
 
 /// Whether one of the `ranges` of a sequence matches a name.
-pub(crate) fn has_any<'a>(top: impl Node<'a>, ranges: &[&Frames]) -> Result<bool, Fault> {
+pub fn has_any<'a>(top: impl Node<'a>, ranges: &[&Frames]) -> Result<bool, Fault> {
     let rows = top.folder_at(&ranges[0].folder)?.map_or(&[][..], |node| &node.folder().rows);
     Ok(rows.iter().any(|row| ranges.iter().any(|range| range.number_of(&row.name).is_some())))
 }

@@ -7,7 +7,7 @@ use crate::folder::{Folder, Totals};
 use crate::row::{Row, Target};
 
 /// A handle on one folder of a version.
-pub(crate) trait Node<'a>: Copy {
+pub trait Node<'a>: Copy {
     fn folder(self) -> &'a Folder;
 
     /// The folder, for a caller that needs its tree.
@@ -83,21 +83,21 @@ pub(crate) trait Node<'a>: Copy {
 }
 
 /// Something in a version, and the way to it.
-pub(crate) struct Found<'a, N> {
+pub struct Found<'a, N> {
     /// Each folder from the top down, with the position taken in it.
     pub trail: Vec<(N, usize)>,
     pub at: At<'a, N>,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum At<'a, N> {
+pub enum At<'a, N> {
     Folder(N),
     /// A file or a link.
     Leaf(&'a Target),
 }
 
 /// A folder, and the rows of it that a scope shows.
-pub(crate) struct Visit<'a> {
+pub struct Visit<'a> {
     pub path: SharePath,
     pub shown: Vec<(SharePath, &'a Row)>,
 }

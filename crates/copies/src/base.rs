@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::OwnedFd;
 
-use countdown_content::{Kind, Record};
+use countdown_content::Kind;
 use countdown_model::SharePath;
+use countdown_publishing::Record;
 use rustix::fs::readlinkat;
 
 use super::destination::{Destination, Done};

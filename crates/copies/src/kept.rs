@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
-use countdown_content::{FileEntry, Kind, RECORD_FOLDER, Record as BaseRecord};
+use countdown_content::{FileEntry, Kind, RECORD_FOLDER};
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
+use countdown_publishing::Record as BaseRecord;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::base;
 use super::destination::{Destination, Done};
 use super::disk::{blocking, disk_refusal};
 use super::download::{MAX_CACHED_BYTES, download_to, open_destination, stopped};
@@ -30,7 +30,7 @@ use super::shortfall::{Scopes, Shortfall, all_folders};
 use super::sweep::Sweep;
 use super::tidy::Tidy;
 use super::visit::Visit;
-use super::{Existing, Progress};
+use super::{Existing, Progress, base};
 use crate::{Inventory, Remote};
 
 /// A folder that holds what a capability shows. It deletes only what it wrote itself, and only

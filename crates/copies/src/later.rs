@@ -4,9 +4,9 @@
 
 use std::io;
 
-use countdown_content::LaterWork;
 use countdown_host::Turn;
 use countdown_model::{Refusal, SharePath};
+use countdown_publishing::LaterWork;
 use parking_lot::{Mutex, MutexGuard};
 
 /// `None` for a folder that has no record, and so has published nothing.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_content::{Entry, FileEntry, Kind, LaterWork, Modified, Probe, ProvenRuns, Record};
+use countdown_content::{Entry, FileEntry, Kind, Modified, Probe, ProvenRuns};
 use countdown_model::refill::Terms;
 use countdown_model::{GroupId, Hash, Origin, Refusal, Scope, ShareId, SharePath};
+use countdown_publishing::{LaterWork, Record};
 use countdown_scheduler::Depth;
 use tokio::time::Instant;
 

@@ -10,19 +10,21 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use countdown_content::{
-    Catalog, FileEntry, Kind, Library, Mirrored, Progress, RECORD_FOLDER, Record, object_path,
+    Catalog, FileEntry, Kind, Library, Mirrored, Progress, RECORD_FOLDER, object_path,
 };
-use countdown_host::deep::{self, look};
+use countdown_host::deep;
+use countdown_host::deep::look;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
+use countdown_publishing::Record;
 use countdown_wire::Home;
 use parking_lot::Mutex;
 
-use crate::copying::{self, Wanted, has_bytes, in_parts};
+use crate::copying::{Wanted, has_bytes, in_parts};
 use crate::disks::names_in;
-use crate::laying_out::{self, Placed, naming};
+use crate::laying_out::{Placed, naming};
 use crate::names::{Names, Stored};
 use crate::store::{Store, is_a_mirrors_own};
-use crate::{ShareRecords, groups};
+use crate::{ShareRecords, copying, groups, laying_out};
 
 /// What to export.
 pub struct Export<'a> {

@@ -16,6 +16,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::lineage::{Published, Recorded};
 use countdown_model::upkeep::{FromMirror, LastWork, Upkeep};
 use countdown_model::{Name, Refusal, ShareId};
+use countdown_publishing::Sharing;
 use countdown_wire::Home;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -100,7 +101,7 @@ impl<'a> LastPublished<'a> {
         };
         let is_served = library.catalog(id, published.version.root).is_ok();
         let recorded = self.folders().into_iter().filter_map(|folder| {
-            let last = library.last_shared(self.share, &folder)?;
+            let last = Sharing::new(library).last_shared(self.share, &folder)?;
             Some(Recorded { history: last.history, patterns: last.patterns })
         });
         let mut folders = Vec::from_iter(BTreeSet::from_iter(recorded));

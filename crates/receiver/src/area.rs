@@ -12,8 +12,9 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use countdown_content::{RECORD_FOLDER, RecordDir, folder_identity};
+use countdown_content::RECORD_FOLDER;
 use countdown_model::{CapId, DeviceId, Name};
+use countdown_publishing::{RecordDir, folder_identity};
 
 use crate::log::Log;
 

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use countdown_content::{Catalog, Change, Kind, LibraryError, Overlay};
+use countdown_content::{Catalog, Kind, LibraryError};
 use countdown_model::command::RequestName;
 use countdown_model::delivery::Action;
 use countdown_model::writing::Delivery;
 use countdown_model::{Refusal, SharePath};
+use countdown_publishing::{Change, Overlay};
 
 use crate::disk;
 use crate::notes::{Entry, Intent, Step};

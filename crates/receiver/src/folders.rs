@@ -6,8 +6,8 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
-use countdown_content::folder_identity;
 use countdown_model::{CapId, Name, Refusal, Scope};
+use countdown_publishing::folder_identity;
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use countdown_content::Excludes;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Refusal, SharePath};
+use countdown_publishing::Excludes;
 use tokio::sync::mpsc;
 
 use crate::batches::Batches;

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use countdown_content::RecordDir;
+use countdown_publishing::RecordDir;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::notes::{Entry, Notes};

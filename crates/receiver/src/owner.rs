@@ -5,10 +5,10 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use countdown_content::Excludes;
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Name, Refusal, SharePath};
+use countdown_publishing::Excludes;
 use countdown_wire::async_trait;
 
 use crate::batch::Batch;

@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use countdown_content::{Overlaid, Overlay};
 use countdown_model::delivery::{Action, CHANGES, Spelled};
-use countdown_model::writing::{self, DELIVERIES_PER_VERSION};
-use countdown_model::{Refusal, SharePath};
+use countdown_model::writing::DELIVERIES_PER_VERSION;
+use countdown_model::{Refusal, SharePath, writing};
+use countdown_publishing::{Overlaid, Overlay};
 
 use crate::batch::Batch;
 use crate::cases::{NewNames, ignores_case};

@@ -1,9 +1,9 @@
 //! Decides what a delivery may do at a name. It does no I/O.
 
-use countdown_content::Change;
 use countdown_model::delivery::{Action, Content, Replace};
 use countdown_model::writing::Rights;
 use countdown_model::{FrameKind, Hash, Refusal, Scope, SharePath};
+use countdown_publishing::Change;
 
 /// What the receiver's folder has at a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_content::Excludes;
-use countdown_model::delivery::{self, Action, FromReceiver, Replace, Spelled, ToReceiver};
+use countdown_model::delivery::{Action, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Outcome, Refusal, Scope, SharePath, limits};
+use countdown_model::{Outcome, Refusal, Scope, SharePath, delivery, limits};
 use countdown_peer::Writer;
+use countdown_publishing::Excludes;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};

@@ -7,9 +7,9 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use countdown_content::Excludes;
 use countdown_model::delivery::{Content, Spelled, is_a_hidden_name};
 use countdown_model::{Hash, SharePath};
+use countdown_publishing::Excludes;
 use rustix::fs::{Access, AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_client::{Announcement, Client};
-use countdown_content::{Library, Shared};
+use countdown_content::Library;
 use countdown_mirror::{OtherOffers, ShareRecords, check_former_copy, offer};
 use countdown_model::Refusal;
 use countdown_model::excludes::Basis;
+use countdown_publishing::{Shared, Sharing};
 use countdown_receiver::Batch;
 use tokio::task::block_in_place;
 
@@ -32,7 +33,7 @@ impl Share {
         // The folder has a delivery's files only after the commit.
         let note = || match delivered {
             Some(_) => Ok(()),
-            None => block_in_place(|| library.note(name, proposal(shared))),
+            None => block_in_place(|| Sharing::new(library).note(name, proposal(shared))),
         };
         let bind = async |id| {
             ShareRecords::new(&context.home).record(client, name, id, start.creator()).await?;

@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use anyhow::bail;
-use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
+use countdown_content::Catalog;
 use countdown_model::{Name, Refusal, SharePath};
+use countdown_publishing::{Excludes, FoldersRules, Proposal};
 use countdown_receiver::Batch;
 
 use super::ignore_texts::as_meant;

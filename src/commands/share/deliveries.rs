@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_content::{Excludes, Library, LibraryError};
+use countdown_content::{Library, LibraryError};
 use countdown_mirror::{Awaited, find_unmirrored, nudge};
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, SharePath};
+use countdown_publishing::{Excludes, Sharing};
 use countdown_receiver::{Batch, Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
 use futures::future::join_all;
@@ -48,7 +49,12 @@ impl Owner for Deliveries {
         folder: &Path,
         path: &SharePath,
     ) -> Result<Option<SharePath>, Refusal> {
-        Ok(self.library.missing_disk(share, folder, self.client.group().roster().group, path)?)
+        Ok(Sharing::new(&self.library).missing_disk(
+            share,
+            folder,
+            self.client.group().roster().group,
+            path,
+        )?)
     }
 
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
@@ -103,11 +109,13 @@ impl Publisher for InTurn {
             if published.is_err() {
                 // A damaged record is bad input to `share`, but no fault of a writer's.
                 let group = client.group().roster().group;
-                library.require_record(&share.name, &share.folder, group, &only).map_err(|it| {
-                    Refusal::LocalFault(format!(
-                        "cannot read the folder's record: {it}; run `countdown share`"
-                    ))
-                })?;
+                Sharing::new(&library)
+                    .require_record(&share.name, &share.folder, group, &only)
+                    .map_err(|it| {
+                        Refusal::LocalFault(format!(
+                            "cannot read the folder's record: {it}; run `countdown share`"
+                        ))
+                    })?;
             }
             let (announced, shared) = match published.map_err(anyhow::Error::downcast) {
                 Ok(published) => published,
@@ -122,7 +130,9 @@ impl Publisher for InTurn {
             let confirm = move || {
                 let (folder, made) =
                     ((&share.name, &*share.folder), (&*overlay, proposal(&shared)));
-                library.confirm_overlay(folder, made, newest).map_err(io::Error::other)
+                Sharing::new(&library)
+                    .confirm_overlay(folder, made, newest)
+                    .map_err(io::Error::other)
             };
             Ok(Ok(Box::new(confirm) as Confirm))
         })
@@ -134,7 +144,7 @@ impl Publisher for InTurn {
             (self.owner.clone(), self.share.clone(), self.folder.clone());
         on_a_thread(async move || {
             let (share, group) = (client.share(name.clone()).await?, client.group().roster().group);
-            Ok(library.note_placed(
+            Ok(Sharing::new(&library).note_placed(
                 (&name, &folder, group),
                 &placed,
                 (share.newest.root, share.number),

@@ -8,10 +8,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use countdown_content::{Catalog, Excludes, FileEntry, FoldersRules, Withheld, Withhold};
+use countdown_content::{Catalog, FileEntry};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
+use countdown_publishing::{Excludes, FoldersRules, Withheld, Withhold};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 

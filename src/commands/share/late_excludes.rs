@@ -1,8 +1,8 @@
 //! Asks before an exclude from before a restore takes a file out of a share, if that exclude may have ended.
 
-use countdown_content::{Excludes, Withheld};
 use countdown_model::excludes::Basis;
 use countdown_model::{Refusal, SharePath, escape};
+use countdown_publishing::{Excludes, Withheld};
 
 use super::Share;
 use super::excludes::Rules;

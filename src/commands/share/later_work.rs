@@ -1,10 +1,11 @@
 //! Keeps the first publication after a restore from passing over later work than the backup's.
 
 use countdown_client::Client;
-use countdown_content::{Library, Proposal};
+use countdown_content::Library;
 use countdown_mirror::{find_later_work, has_names_of_later_work};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal};
+use countdown_publishing::Proposal;
 
 use super::Share;
 use super::start::Start;

@@ -11,8 +11,9 @@ use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, bail};
-use countdown_content::{Catalog, Change, Excludes, Library, Shared, Sightings, Withhold};
+use countdown_content::{Catalog, Library};
 use countdown_model::{Refusal, Scope, SharePath};
+use countdown_publishing::{Change, Excludes, Shared, Sightings, Withheld, Withhold};
 use countdown_wire::Home;
 
 use super::Share;
@@ -45,7 +46,7 @@ impl Share {
     ) -> Result<bool> {
         let version = library.unbound_catalog(&self.name, draft.shared.version.root)?;
         let search = |excludes: &Excludes| {
-            version.behind_links(excludes, &self.folder, &draft.shared.unfinished)
+            excludes.behind_links(&version, &self.folder, &draft.shared.unfinished)
         };
         let seen = search(&rules.excludes)?;
         let earlier = if seen.is_empty() { Sightings::new() } else { search(&rules.earlier())? };
@@ -172,7 +173,7 @@ impl Draft<'_> {
         let mut news = Vec::new();
         for (path, &is_by_new_line) in suspects {
             let changes = (!is_by_new_line).then_some(self.changes);
-            news.extend(version.news_at(path, changes, &self.shared.unfinished)?);
+            news.extend(Withheld::news_at(version, path, changes, &self.shared.unfinished)?);
         }
         Ok(news)
     }

@@ -33,9 +33,9 @@ mod wording;
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use countdown_content::Deletions;
 use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
+use countdown_publishing::Deletions;
 
 pub use self::deliveries::Deliveries;
 pub use self::leftovers::settle_deliveries;

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use countdown_client::{Client, Inventory};
-use countdown_content::{Allowed, Excludes, Kind, Library, Listed};
+use countdown_content::{Kind, Library};
 use countdown_mirror::{WithdrawnList, has_names_of_later_work};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
+use countdown_publishing::{Allowed, Excludes, Listed};
 
 use super::Share;
 use super::later_work::holders_of_later_work;

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{Library, Proposal};
+use countdown_content::Library;
 use countdown_model::excludes::Basis;
 use countdown_model::mirror::CopyState;
 use countdown_model::query::{DeviceView, ShareView};
 use countdown_model::{Name, Refusal, Scope, SharePath};
+use countdown_publishing::{Proposal, Sharing};
 use tokio::task::block_in_place;
 
 use super::Share;
@@ -92,8 +93,9 @@ impl Share {
         let live = share.as_ref().filter(|share| !share.ended).map(|share| (share, &myself.name));
         let withdrawals = Withdrawals::new(&context.home, client, name, share.as_ref(), &myself);
         let newest = catalog.as_ref();
-        let folders = block_in_place(|| library.folders_rules(name, &self.folder, group))
-            .map_err(Refusal::from)?;
+        let folders =
+            block_in_place(|| Sharing::new(library).folders_rules(name, &self.folder, group))
+                .map_err(Refusal::from)?;
         let since_backup =
             withdrawals.since_backup(self.last_group(&context.home)?, &folders).await?;
         let fetched_text = &match live {

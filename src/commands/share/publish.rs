@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_content::{Excludes, Library, Proposal, Shared};
+use countdown_content::Library;
 use countdown_mirror::{Awaited, LastPublished, OtherOffers, require_unshare_heard};
 use countdown_model::{Hash, Refusal, Scope};
+use countdown_publishing::{Excludes, Proposal, Shared, Sharing};
 use tokio::task::block_in_place;
 
 use super::leftovers::settle_deliveries;
@@ -192,7 +193,7 @@ impl Share {
             && !start.has_new_rules()
             && proposal.merge.withdrawn().is_empty()
         {
-            block_in_place(|| library.note(&self.name, proposal))?;
+            block_in_place(|| Sharing::new(library).note(&self.name, proposal))?;
             self.confirm(library, proposal, (share.newest.root, share.number), round)?;
             return Ok(Try::Unchanged(shared));
         }
@@ -274,7 +275,7 @@ impl Share {
             return Ok(());
         }
         block_in_place(|| {
-            library.confirm(&self.name, proposal, newest)?;
+            Sharing::new(library).confirm(&self.name, proposal, newest)?;
             if self.watch {
                 proposal.keep_record(&round.last_record, newest.1);
             }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use countdown_content::Hold;
 use countdown_model::{Refusal, SharePath};
+use countdown_publishing::Hold;
 
 use super::wording::{deepest, named};
 

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_content::Shared;
 use countdown_model::query::DeviceView;
 use countdown_model::ways::Ways;
+use countdown_publishing::Shared;
 use indicatif::HumanBytes;
 use serde_json::json;
 

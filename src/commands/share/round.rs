@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use countdown_content::{Deletions, LastRecord, Proposal, Shared, Watched};
+use countdown_content::Watched;
 use countdown_model::{Hash, Scope};
+use countdown_publishing::{Deletions, LastRecord, Proposal, Shared};
 
 use super::links::Undecided;
 use super::start::Start;

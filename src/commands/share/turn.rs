@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use countdown_content::take_folders_turn;
 use countdown_host::Turn;
 use countdown_mirror::hold_off_pruning;
 use countdown_model::{Name, Refusal};
+use countdown_publishing::take_folders_turn;
 use countdown_wire::Home;
 use tokio::task::spawn_blocking;
 

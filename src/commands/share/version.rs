@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{
-    Allowed, Excludes, Library, LibraryError, Loss, Publishing, ShareOptions, Shared,
-};
+use countdown_content::{Library, LibraryError, Loss};
 use countdown_mirror::held_nowhere;
 use countdown_model::command::Version;
 use countdown_model::query::{Publication, ShareView, VersionView};
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
+use countdown_publishing::{Allowed, Excludes, Publishing, ShareOptions, Shared, Sharing};
 use indicatif::HumanBytes;
 use tokio::task::block_in_place;
 
@@ -90,7 +89,9 @@ impl Share {
         };
         let read = |options: &ShareOptions| {
             let progress = self.progress(context.out);
-            block_in_place(|| library.share_with(&self.name, &self.folder, options, &progress))
+            block_in_place(|| {
+                Sharing::new(library).share_with(&self.name, &self.folder, options, &progress)
+            })
         };
         let mut shared = read(&options);
         if let (Err(LibraryError::NoBase), Some(share)) = (&shared, start.live()) {
@@ -247,7 +248,10 @@ async fn numbered_versions(
     folder: &Path,
 ) -> Result<(Vec<(u64, Hash)>, BTreeSet<u64>)> {
     let group = client.group().roster().group;
-    let is_old = |name| library.has_old_bases(name) || library.has_old_record(name, folder, group);
+    let is_old = |name| {
+        Sharing::new(library).has_old_bases(name)
+            || Sharing::new(library).has_old_record(name, folder, group)
+    };
     let Some(share) = start.live().filter(|it| is_old(&it.name)) else {
         return Ok(Default::default());
     };

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use countdown_client::Client;
-use countdown_content::{Change, Hold, LastRecord, Library, Proposal, Shared, Watched, Withheld};
+use countdown_content::{Library, Watched};
 use countdown_mirror::ShareRecords;
 use countdown_model::excludes::ShareExcludes;
 use countdown_model::{Hash, Name, Outcome, Refusal, Scope, SharePath};
+use countdown_publishing::{Change, Hold, LastRecord, Proposal, Shared, Withheld};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 use tokio::time::timeout;

@@ -10,13 +10,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
-use countdown_content::{Change, FoldersRules, Library, Merge, Proposal};
+use countdown_content::Library;
 use countdown_host::files;
 use countdown_mirror::WithdrawnList;
 use countdown_model::limits::TRACES_PER_CALL;
 use countdown_model::query::{DeviceView, Replacement, ShareView};
 use countdown_model::upkeep::Withdrawal;
 use countdown_model::{GroupId, Name, Refusal, SharePath};
+use countdown_publishing::{Change, FoldersRules, Merge, Proposal, Sharing};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 
@@ -78,7 +79,8 @@ impl<'a> Withdrawals<'a> {
                 earlier.retain(|root| numbered.iter().all(|it| it.1 != *root));
                 numbered.extend(earlier.into_iter().map(|root| (1, root)));
             }
-            let mut found = block_in_place(|| library.withdrawals(self.share, &numbered));
+            let mut found =
+                block_in_place(|| Sharing::new(library).withdrawals(self.share, &numbered));
             found.retain(|it| it.1 <= share.untraced);
             self.keep(&found)?;
         }

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use countdown_content::{LaterWork, RECORD_FOLDER, Record};
+use countdown_content::RECORD_FOLDER;
 use countdown_model::query::CapView;
 use countdown_model::{Outcome, Refusal};
+use countdown_publishing::{LaterWork, Record};
 
 use crate::{Capability, Client};
 

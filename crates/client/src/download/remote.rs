@@ -4,11 +4,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_content::{FileEntry, Kind, LaterWork, Probe, ProvenRuns, Record};
+use countdown_content::{FileEntry, Kind, Probe, ProvenRuns};
 use countdown_copies::{Folder, Mark, Remote};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{GroupId, Hash, Origin, Refusal, Scope, ShareId, SharePath};
+use countdown_publishing::{LaterWork, Record};
 use tokio::time::Instant;
 
 use crate::disk_cache::DiskCache;

@@ -9,6 +9,7 @@ use countdown_host::durable;
 use countdown_model::{Name, Refusal, Scope, ShareId, SharePath};
 use rayon::prelude::*;
 
+use super::choice::AllOrdinaryNames;
 use super::copy::{FileCopy, Site};
 use super::disk::{Status, Tree, blames_the_path};
 use super::hashing::{Hasher, Job};
@@ -17,7 +18,7 @@ use super::lacking::{Files, Mirrored, Survey};
 use super::layout::{self, TREES};
 use super::scan::{Item, Scanner};
 use super::stored_version::StoredVersion;
-use super::{Adopted, Excludes, Library, LibraryError, Origin, Progress, on_own_threads};
+use super::{Adopted, Library, LibraryError, Origin, Progress, on_own_threads};
 use crate::{FileEntry, Manifest};
 
 /// Looking for a file takes ten times the memory of knowing where it is.
@@ -220,7 +221,7 @@ pub(super) fn in_folder(
     let paths = || lacking.iter().map(|(path, _)| path);
     let few = (lacking.len() <= MAX_SOUGHT).then(|| paths().cloned().collect());
     let few = few.and_then(|paths| Scope::new(paths, Vec::new()).ok());
-    let (only, excludes) = (&few.unwrap_or_else(Scope::everything), &Excludes::default());
+    let (only, excludes) = (&few.unwrap_or_else(Scope::everything), &AllOrdinaryNames);
     let on_the_way: HashSet<&str> = paths().flat_map(SharePath::lineage).collect();
     let scan = Scanner { folder: &folder, tree, only, excludes }
         .run_within(|folder| on_the_way.contains(folder.as_str()))?;

@@ -9,7 +9,7 @@ use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 
 use super::copy::FileCopy;
-use super::stored_folder::Address;
+use super::stored_folder::{Address, StoredFolder};
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
 use crate::fault::Fault;
@@ -156,6 +156,11 @@ impl Catalog {
     pub fn copies(&self) -> impl Iterator<Item = (Arc<Path>, PathBuf)> {
         let copies = copies_in(&self.0, |_| true);
         copies.map(|(path, it)| (it.spot.site.folder.clone(), it.on_disk(&path).into()))
+    }
+
+    /// The folder at `path`, if there is one.
+    pub fn stored_folder(&self, path: &SharePath) -> Result<Option<&StoredFolder>, LibraryError> {
+        self.told(self.0.folder(path))
     }
 
     pub(super) fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {

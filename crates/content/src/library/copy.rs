@@ -16,14 +16,14 @@ use crate::FileEntry;
 use crate::file_tree::FileTree;
 
 #[derive(Clone, PartialEq)]
-pub(super) struct FileCopy {
+pub struct FileCopy {
     pub entry: FileEntry,
     pub spot: Spot,
 }
 
 /// Where a copy is, and where the tree of its hashes is.
 #[derive(Clone, PartialEq)]
-pub(super) struct Spot {
+pub struct Spot {
     pub site: Arc<Site>,
     pub stamp: u64,
     /// Only of a file that an owner has shared, since release 0.8.
@@ -34,7 +34,7 @@ pub(super) struct Spot {
 
 /// Where copies lie. All in one folder that have their own paths share one.
 #[derive(PartialEq)]
-pub(super) struct Site {
+pub struct Site {
     /// The top of that folder. Canonical when the copy was hashed.
     pub folder: Arc<Path>,
     /// The copy's path in it, if that is not its path in the share.
@@ -146,7 +146,7 @@ impl FileCopy {
 }
 
 /// Whether a lookup failed because what had the name is no longer there.
-pub(super) fn is_gone(error: &io::Error) -> bool {
+pub fn is_gone(error: &io::Error) -> bool {
     let errno = Errno::from_io_error(error);
     matches!(errno, Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NXIO))
 }

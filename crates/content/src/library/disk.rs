@@ -21,7 +21,7 @@ use crate::fault::Fault;
 use crate::{Attributes, Modified, Unserved, Wait};
 
 /// A shared folder. The kernel keeps every lookup inside it, so there is no check to race with.
-pub(super) struct Tree(File);
+pub struct Tree(File);
 
 impl Tree {
     /// `folder` must be canonical.
@@ -67,7 +67,7 @@ const MOUNT_BITS: u64 = (1 << 24) - 1;
 
 /// What the file system says of a file, without reading it.
 #[derive(Clone, Copy)]
-pub(super) struct Status {
+pub struct Status {
     pub kind: FileType,
     pub size: u64,
     /// Changes whenever the file is written or replaced, even if its modification time is put back.
@@ -186,7 +186,7 @@ fn mount_of(status: &Statx) -> u64 {
 }
 
 /// A file that can be read without waiting for its disk.
-pub(crate) struct OpenFile {
+pub struct OpenFile {
     file: File,
     /// On tmpfs, which has no disk and rejects `RWF_NOWAIT`.
     in_memory: bool,
@@ -263,7 +263,7 @@ impl OpenFile {
 }
 
 /// Whether `error` says that the user named the wrong thing, rather than that the machine failed.
-pub(super) fn blames_the_path(error: &io::Error) -> bool {
+pub fn blames_the_path(error: &io::Error) -> bool {
     use io::ErrorKind::*;
     matches!(error.kind(), NotFound | PermissionDenied | NotADirectory | InvalidFilename)
         || Errno::from_io_error(error) == Some(Errno::LOOP)

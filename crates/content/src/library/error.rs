@@ -15,7 +15,7 @@ pub struct Unshareable {
     /// Safe to print.
     pub why: String,
     /// Whether this device may not read it. That can pass, as when another user's `rsync` ends.
-    pub(crate) is_unreadable: bool,
+    pub is_unreadable: bool,
 }
 
 /// Why a folder could not be shared or the library could not be used. Safe to print.
@@ -42,16 +42,16 @@ pub enum LibraryError {
 }
 
 impl Unshareable {
-    pub(crate) fn new(path: PathBuf, why: impl Into<String>) -> Self {
+    pub fn new(path: PathBuf, why: impl Into<String>) -> Self {
         Self { path, why: why.into(), is_unreadable: false }
     }
 
-    pub(crate) fn unreadable(path: PathBuf, cause: &io::Error) -> Self {
+    pub fn unreadable(path: PathBuf, cause: &io::Error) -> Self {
         Self { is_unreadable: true, ..Self::new(path, format!("it cannot be read: {cause}")) }
     }
 
     /// Its path in a share of `folder`, if it can have one.
-    pub(crate) fn path_in(&self, folder: &Path) -> Option<SharePath> {
+    pub fn path_in(&self, folder: &Path) -> Option<SharePath> {
         let spelled = self.path.strip_prefix(folder).ok()?.to_str()?;
         SharePath::canonical(&crate::row::canonical(spelled)).ok()
     }
@@ -64,15 +64,15 @@ impl fmt::Display for Unshareable {
 }
 
 impl LibraryError {
-    pub(crate) fn unusable(path: &Path, fault: Fault) -> Self {
+    pub fn unusable(path: &Path, fault: Fault) -> Self {
         Self::store(path)(io::Error::other(fault))
     }
 
-    pub(crate) fn store<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
+    pub fn store<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
         move |cause| Self::Store { path: path.into(), cause: cause.into() }
     }
 
-    pub(crate) fn unreadable<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
+    pub fn unreadable<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
         move |cause| Self::Unreadable { path: path.into(), cause: cause.into() }
     }
 }
@@ -90,7 +90,7 @@ impl From<LibraryError> for Refusal {
     }
 }
 
-pub(crate) fn shown(path: &Path) -> String {
+pub fn shown(path: &Path) -> String {
     let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
     chunks.map(|it| format!("{}{}", escape(it.valid()), it.invalid().escape_ascii())).collect()
 }

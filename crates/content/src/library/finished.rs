@@ -64,7 +64,7 @@ struct Rest {
 
 /// Why a file is not taken yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Unfinished {
+pub enum Unfinished {
     BeingWritten,
     /// The kernel cannot say whether it is being written, and no close has followed its last write.
     Unclosed,
@@ -73,7 +73,7 @@ pub(super) enum Unfinished {
 }
 
 /// Decides for one run which files are finished.
-pub(super) struct Writers<'a> {
+pub struct Writers<'a> {
     watched: Option<&'a Watched>,
     /// What the owner has stated.
     settle: Option<Duration>,

@@ -18,10 +18,9 @@ use rustix::io::Errno;
 
 use super::inventory::Hashes;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
-use super::sharing::old_bases;
 use super::stored_folder::{Held, Place, StoredFolder};
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError, problems, recent};
+use super::{Library, LibraryError, old_bases, problems, recent};
 use crate::codec::Format;
 use crate::file_tree::FileTree;
 use crate::row::Target;

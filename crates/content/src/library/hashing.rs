@@ -46,7 +46,7 @@ impl FileEntry {
 }
 
 /// A file to hash.
-pub(super) struct Job<'a> {
+pub struct Job<'a> {
     pub site: &'a Arc<Site>,
     /// That folder, if it is open.
     pub tree: Option<&'a Tree>,
@@ -54,13 +54,13 @@ pub(super) struct Job<'a> {
 }
 
 /// A file that has no copy.
-pub(super) struct Failure {
+pub struct Failure {
     pub path: SharePath,
     pub place: PathBuf,
     pub cause: Cause,
 }
 
-pub(super) enum Cause {
+pub enum Cause {
     Unfinished,
     /// While it was being hashed.
     Changed,
@@ -73,7 +73,7 @@ enum Stop {
     Library(LibraryError),
 }
 
-pub(super) struct Hasher<'a> {
+pub struct Hasher<'a> {
     origin: Origin,
     /// Without this, files are taken as they are.
     writers: Option<(Writers<'a>, SameBytes<'a>)>,

@@ -9,7 +9,7 @@ const SETTINGS: u64 = 0xffff;
 
 /// A digest of which file this is, and of what besides a write or a rename moves its time of change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Inode(pub NonZeroU64);
+pub struct Inode(pub NonZeroU64);
 
 impl Inode {
     pub fn of(status: &Statx) -> Self {

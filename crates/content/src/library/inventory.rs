@@ -70,7 +70,7 @@ impl Extend<Hash> for Hashes {
     }
 }
 
-pub(super) struct Inventory {
+pub struct Inventory {
     path: PathBuf,
     state: RwLock<State>,
     /// Held while the log is read, so that `state` is never locked during a wait. `None` while this

@@ -54,12 +54,12 @@ pub(super) const FOLDERS: Packs =
     Packs { suffix: ".folders", format: Format { magic: *b"CNTDNDIR", version: 1 } };
 
 /// A kind of numbered file, of which a run writes at most one.
-pub(super) struct Packs {
+pub struct Packs {
     suffix: &'static str,
     pub format: Format,
 }
 
-pub(super) struct Layout {
+pub struct Layout {
     dir: PathBuf,
     /// The folder above the library's name.
     home: Arc<Path>,
@@ -68,7 +68,7 @@ pub(super) struct Layout {
 
 /// The folder of one share.
 #[derive(Clone)]
-pub(super) struct ShareDir {
+pub struct ShareDir {
     pub name: Name,
     pub dir: PathBuf,
     pub inventory: Arc<Inventory>,

@@ -2,63 +2,53 @@
 //! takes to find and prove them.
 
 mod adopting;
-mod behind_links;
 mod borrowed;
 mod catalog;
 mod check;
+pub(crate) mod choice;
 mod copies;
-mod copy;
+pub(crate) mod copy;
 pub(crate) mod disk;
-mod disks;
-mod error;
-mod excludes;
-mod finished;
+pub(crate) mod error;
+pub(crate) mod finished;
 mod forgetting;
 mod format1;
-mod hashing;
+pub(crate) mod hashing;
 mod inode;
 mod inventory;
 mod lacking;
-mod layout;
+pub(crate) mod layout;
 mod loaded_folders;
 mod manifests;
 mod marks;
+pub mod old_bases;
 mod old_stores;
 mod open_versions;
 mod originals;
-mod patterns;
-mod peaks;
 mod problems;
 mod quick_open;
-mod recent;
+pub mod recent;
 mod renamed;
 mod rereading;
 mod reused;
-mod run;
-mod same_bytes;
-mod scan;
+pub(crate) mod run;
+pub(crate) mod same_bytes;
+pub(crate) mod scan;
 mod serve;
 mod served_file;
-mod sharing;
-mod shrink;
-mod small_files;
-mod stored_folder;
-mod stored_version;
+pub mod small_files;
+pub(crate) mod stored_folder;
+pub(crate) mod stored_version;
 mod suspects;
-mod withheld;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use countdown_model::command::Version;
-use countdown_model::{Hash, Name, ShareId, SharePath};
+use countdown_model::{Hash, Name, ShareId};
 
 pub use self::adopting::Whence;
-pub use self::behind_links::Sightings;
 pub use self::catalog::Catalog;
 pub use self::error::{LibraryError, Loss, Unshareable};
-pub use self::excludes::Excludes;
 pub use self::finished::{DEFAULT_SETTLE, Watched, Written};
 pub use self::inventory::{Hashes, OBJECTS, object_path};
 pub use self::lacking::{Files, Mirrored, Survey};
@@ -70,10 +60,6 @@ pub use self::originals::originals_in;
 pub use self::problems::Problem;
 pub use self::rereading::Pass;
 pub use self::scan::LeftOut;
-pub use self::sharing::{
-    FoldersRules, Hold, Listed, Overlaid, Overlay, Proposal, Publishing, ShareOptions,
-};
-pub use self::withheld::{Withheld, Withhold};
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
 ///
@@ -99,36 +85,11 @@ pub struct Progress {
 
 impl Progress {
     /// This part of some work, counted on from what was done `before`.
-    fn after(self, before: Self) -> Self {
+    pub fn after(self, before: Self) -> Self {
         let (files, total_files) = (before.files + self.files, before.files + self.total_files);
         let (bytes, total_bytes) = (before.bytes + self.bytes, before.bytes + self.total_bytes);
         Self { files, total_files, bytes, total_bytes, ..self }
     }
-}
-
-/// The result of [`Library::share`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Shared {
-    pub version: Version,
-    /// Show these to the owner.
-    pub left_out: Vec<LeftOut>,
-    /// These too. They stay as they were. Empty without a watch or [`ShareOptions::skip_unshareable`].
-    pub skipped: Vec<Unshareable>,
-    /// What is [`Withheld`], or only an earlier text of the ignore file left out. See [`Excludes::new`].
-    pub withheld: Vec<SharePath>,
-    /// Links that [`ShareOptions::only`] leads through. The version lacks what lies behind them.
-    pub links_on_the_way: Vec<SharePath>,
-    /// The first item of [`ShareOptions::only`] that is not on disk and was not in the share.
-    pub unmatched: Option<String>,
-    /// The files that stay as they were, as they are being written. Empty without
-    /// [`ShareOptions::watched`].
-    pub unfinished: BTreeSet<SharePath>,
-    /// The files whose bytes have rotted. The version has them as they were.
-    pub damaged: Vec<SharePath>,
-    /// The bytes that were new or changed.
-    pub hashed_bytes: u64,
-    /// What the version changes, given [`ShareOptions::publishing`].
-    pub proposal: Option<Proposal>,
 }
 
 /// The result of [`Library::adopt`].
@@ -142,7 +103,7 @@ pub struct Adopted {
 
 /// Who wrote the files that are hashed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Origin {
+pub enum Origin {
     /// The originals, which nobody takes for a saved copy.
     Owner,
     /// They may not be on disk yet, or their disk may have refused them.
@@ -172,6 +133,16 @@ impl Library {
         version.metadata().map_err(LibraryError::store(&version))?;
         self.layout.bind(share, root, name)?;
         problems::clear(&share_dir)
+    }
+
+    /// The secret from which its folders get their salts.
+    pub fn key(&self) -> &[u8; 32] {
+        &self.key
+    }
+
+    /// Where it keeps what.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
     }
 
     /// The store that `home` uses for the share `name`. It need not exist.

@@ -33,7 +33,7 @@ const USUAL_BYTES: u64 = 1 << 30;
 
 /// Copies the hashed files of `scan` that were overwritten since `earlier`, and drops the oldest
 /// copies. One that has changed again already is taken out, as `unfinished`.
-pub(super) fn keep(
+pub fn keep(
     run: &Run,
     scan: &mut Scan,
     earlier: &StoredVersion,

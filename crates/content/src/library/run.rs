@@ -7,6 +7,7 @@ use std::sync::Arc;
 use countdown_model::{Hash, Name, Scope, SharePath};
 use rayon::prelude::*;
 
+use super::choice::Chooser;
 use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::Tree;
 use super::hashing::Hasher;
@@ -15,10 +16,10 @@ use super::scan::{Item, Scan, Scanner};
 use super::stored_folder::{Address, FolderWriter};
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
-use super::{Excludes, Library, LibraryError, Origin, Progress, problems};
+use super::{Library, LibraryError, Origin, Progress, problems};
 use crate::Attributes;
 
-pub(super) struct Run {
+pub struct Run {
     pub share_dir: ShareDir,
     pub folder: Arc<Path>,
     /// That of the copies in `folder`.
@@ -41,7 +42,7 @@ impl Run {
         Ok(Self { share_dir, folder, site, tree, packs, suspects, _lock })
     }
 
-    pub fn scan(&self, only: &Scope, excludes: &Excludes) -> Result<Scan, LibraryError> {
+    pub fn scan(&self, only: &Scope, excludes: &impl Chooser) -> Result<Scan, LibraryError> {
         Scanner { folder: &self.folder, tree: &self.tree, only, excludes }.run()
     }
 

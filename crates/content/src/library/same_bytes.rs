@@ -15,7 +15,7 @@ use crate::{FileEntry, Modified};
 /// A file's size and modification time, which a rename leaves as they are.
 type Look = (u64, Modified);
 
-pub(super) struct SameBytes<'a> {
+pub struct SameBytes<'a> {
     earlier: &'a [&'a StoredVersion],
     only: Scope,
     tree: &'a Tree,
@@ -24,7 +24,7 @@ pub(super) struct SameBytes<'a> {
     moved: OnceLock<HashMap<Look, HashSet<Hash>>>,
 }
 
-pub(super) struct EarlierHashes<'a> {
+pub struct EarlierHashes<'a> {
     own: Option<Hash>,
     moved: Option<&'a HashSet<Hash>>,
 }

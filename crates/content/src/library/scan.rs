@@ -13,15 +13,15 @@ use rayon::prelude::*;
 use rustix::fs::{AtFlags, Dir, FileType};
 use rustix::io::Errno;
 
+use super::choice::{Choice, Chooser};
 use super::copy::{FileCopy, is_gone};
 use super::disk::{Status, Tree, blames_the_path};
-use super::excludes::Choice;
-use super::{Excludes, LibraryError, Unshareable};
+use super::{LibraryError, Unshareable};
 use crate::row::canonical;
 use crate::{Link, Modified};
 
 #[derive(Default)]
-pub(super) struct Scan {
+pub struct Scan {
     /// Each precedes those in it.
     pub folders: Vec<ScannedFolder>,
     pub left_out: Vec<LeftOut>,
@@ -31,7 +31,7 @@ pub(super) struct Scan {
     pub links_on_the_way: Vec<SharePath>,
 }
 
-pub(super) struct ScannedFolder {
+pub struct ScannedFolder {
     pub path: SharePath,
     pub modified: Modified,
     pub device_and_inode: (u64, u64),
@@ -41,7 +41,7 @@ pub(super) struct ScannedFolder {
 }
 
 /// A file, a folder or a link on disk.
-pub(super) struct Item {
+pub struct Item {
     pub path: SharePath,
     /// Its path on disk, if that is not `path`.
     pub spelling: Option<Box<str>>,
@@ -56,7 +56,7 @@ pub(super) struct Scanner<'a> {
     pub tree: &'a Tree,
     /// Other names are not looked at.
     pub only: &'a Scope,
-    pub excludes: &'a Excludes,
+    pub excludes: &'a dyn Chooser,
 }
 
 /// What one name in a folder turned out to be.
@@ -199,7 +199,12 @@ impl Scanner<'_> {
             };
             let name = OsStr::from_bytes(entry.file_name().to_bytes());
             let is_folder = || is_folder(dir, entry.file_name());
-            if whole && !self.excludes.exclude(Path::new(path.as_str()).join(name), is_folder()) {
+            if whole
+                && !self
+                    .excludes
+                    .choose(&Path::new(path.as_str()).join(name), is_folder())
+                    .leaves_out()
+            {
                 unnamed.push(Seen::Unshareable(Unshareable::new(place.join(name), why)));
             }
         }
@@ -248,7 +253,7 @@ impl Scanner<'_> {
         // A shell completes the name of a link to a folder with a slash.
         let is_named_as_a_folder = || {
             let target = || rustix::fs::statat(dir, name, AtFlags::empty());
-            self.excludes.exclude(path.as_str(), true)
+            self.excludes.choose(Path::new(path.as_str()), true).leaves_out()
                 && target()
                     .is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Directory)
         };

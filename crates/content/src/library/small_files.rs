@@ -49,7 +49,7 @@ pub(super) fn open(path: &Path, format: &Format) -> io::Result<File> {
 }
 
 /// A small file as `parse` reads it, or `None` if there is no such file.
-pub(super) fn read<T>(
+pub fn read<T>(
     path: &Path,
     format: &Format,
     parse: impl FnOnce(&[u8]) -> Option<T>,
@@ -73,7 +73,7 @@ pub(super) fn names_in(dir: &Path) -> Result<Vec<String>, LibraryError> {
     }
 }
 
-pub(super) fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), LibraryError> {
+pub fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), LibraryError> {
     let written = draft(path, format).and_then(|mut draft| {
         draft.write_all(body)?;
         commit(draft, path)

@@ -46,7 +46,7 @@ const WITH_INODE: u8 = 4;
 
 const MENDED: Format = Format { magic: *b"CNTDNMND", version: 1 };
 
-pub(super) struct StoredFolder {
+pub struct StoredFolder {
     pub path: SharePath,
     pub folder: Folder,
     /// One for each row.
@@ -57,27 +57,27 @@ pub(super) struct StoredFolder {
 
 /// What this device has of a row.
 #[derive(Clone)]
-pub(super) enum Held {
+pub enum Held {
     Nothing,
     File(Spot),
     Folder(Arc<Below>),
 }
 
-pub(super) struct Below {
+pub struct Below {
     pub address: Address,
     pub loaded: OnceLock<StoredFolder>,
     pub loading: Mutex<()>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Address {
+pub enum Address {
     Stored(Place, Totals),
     /// A node of a version in format 1.
     Format1(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Place {
+pub struct Place {
     pub pack: u32,
     pub offset: u64,
     pub length: u32,
@@ -85,7 +85,7 @@ pub(super) struct Place {
 }
 
 /// Appends folders to a new pack. Those in a folder come before it.
-pub(super) struct FolderWriter {
+pub struct FolderWriter {
     pack: BufWriter<NamedTempFile>,
     path: PathBuf,
     number: u32,

@@ -48,7 +48,7 @@ enum Origin {
     Format1(Hash, u32),
 }
 
-pub(super) struct StoredVersion {
+pub struct StoredVersion {
     pub share_dir: ShareDir,
     pub root: Hash,
     /// Held open, so that no other file gets its inode.
@@ -70,7 +70,7 @@ struct Request {
 
 /// A handle on one folder of a [`StoredVersion`].
 #[derive(Clone, Copy)]
-pub(super) struct Handle<'a> {
+pub struct Handle<'a> {
     version: &'a StoredVersion,
     pub stored: &'a StoredFolder,
     wait: Wait,

@@ -11,7 +11,7 @@ use super::stored_version::StoredVersion;
 
 /// Files that may be damaged. They go by their bytes, which a mirror keeps once for all their names.
 #[derive(Default)]
-pub(super) struct Suspects {
+pub struct Suspects {
     bytes: BTreeSet<Hash>,
     /// Those whose bytes are not known.
     paths: BTreeSet<SharePath>,
@@ -37,7 +37,7 @@ impl Suspects {
         suspects
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.bytes.is_empty() && self.paths.is_empty()
     }
 

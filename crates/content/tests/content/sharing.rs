@@ -7,6 +7,7 @@ use std::sync::Mutex;
 
 use countdown_content::*;
 use countdown_model::Refusal;
+use countdown_publishing::{ShareOptions, Sharing};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::support::*;
@@ -152,7 +153,7 @@ fn a_file_that_is_deleted_while_it_is_hashed_is_left_out_but_one_that_is_replace
     let device = Device::with(&[("stays", b""), ("scratch", &noise(1, MIB))]);
     let share = |meanwhile: &(dyn Fn() + Sync)| {
         let once = std::sync::Once::new();
-        device.library.share(&reel(), &device.folder, |progress| {
+        Sharing::new(&device.library).share(&reel(), &device.folder, |progress| {
             if progress.bytes > 0 {
                 once.call_once(|| {
                     // A coarse clock must tick, or the stamp stays the same.
@@ -182,14 +183,15 @@ fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_of_it_is_stored() {
             file.unwrap().write_all(b"more").unwrap();
         }
     };
-    let error = device.library.share(&reel(), &device.folder, grow).unwrap_err();
+    let error = Sharing::new(&device.library).share(&reel(), &device.folder, grow).unwrap_err();
     assert!(error.to_string().contains("growing`: it changed while"), "{error}");
     let mut stored: Vec<_> =
         fs::read_dir(device.stored("")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     stored.sort();
     assert_eq!(stored, ["lock", "withdrawn"]);
     let options = ShareOptions { skip_unshareable: true, ..ShareOptions::default() };
-    let shared = device.library.share_with(&reel(), &device.folder, &options, grow).unwrap();
+    let shared =
+        Sharing::new(&device.library).share_with(&reel(), &device.folder, &options, grow).unwrap();
     assert_eq!((shared.version.files, shared.skipped.len()), (0, 1));
 }
 
@@ -197,7 +199,9 @@ fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_of_it_is_stored() {
 fn progress_reaches_its_totals() {
     let device = Device::with(&[("a", &noise(1, 5 * MIB)), ("b", b""), ("c", b"123")]);
     let reports = Mutex::new(Vec::new());
-    device.library.share(&reel(), &device.folder, |now| reports.lock().unwrap().push(now)).unwrap();
+    Sharing::new(&device.library)
+        .share(&reel(), &device.folder, |now| reports.lock().unwrap().push(now))
+        .unwrap();
     let (reports, bytes) = (reports.into_inner().unwrap(), 5 * MIB as u64 + 3);
     assert!(reports.iter().all(|now| (now.total_files, now.total_bytes) == (3, bytes)));
     assert_eq!(reports.iter().map(|now| now.files).max(), Some(3));
@@ -207,8 +211,9 @@ fn progress_reaches_its_totals() {
 #[test]
 fn only_a_folder_that_exists_and_does_not_hold_the_library_is_shared() {
     let device = Device::with(&[("file", b"x")]);
-    let share =
-        |folder: &str| device.library.share(&reel(), device.dir.path().join(folder), |_| {});
+    let share = |folder: &str| {
+        Sharing::new(&device.library).share(&reel(), device.dir.path().join(folder), |_| {})
+    };
     assert!(matches!(share("."), Err(LibraryError::HoldsLibrary(_))));
     assert!(matches!(share("absent"), Err(LibraryError::Unreadable { .. })));
     assert!(matches!(share("folder/file"), Err(LibraryError::Unreadable { .. })));

@@ -9,6 +9,7 @@ use countdown_content::*;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId, SharePath};
+use countdown_publishing::{Shared, Sharing};
 
 pub const SHARE: ShareId = 7;
 pub const MIB: usize = 1 << 20;
@@ -202,7 +203,7 @@ impl Device {
     }
 
     pub fn try_share(&self) -> Result<Shared, LibraryError> {
-        self.library.share(&reel(), &self.folder, |_| {})
+        Sharing::new(&self.library).share(&reel(), &self.folder, |_| {})
     }
 
     pub fn publish(&self) -> (Shared, Holder) {

@@ -3,6 +3,7 @@
 use std::fs;
 
 use countdown_content::*;
+use countdown_publishing::{ShareOptions, Sharing};
 
 use crate::support::*;
 
@@ -72,7 +73,8 @@ fn sharing_one_path_gives_the_version_that_sharing_all_would() {
         only: Some(scope(&["long/f.05000.exr"])),
         ..ShareOptions::default()
     };
-    let partly = device.library.share_with(&reel(), &device.folder, &options, drop).unwrap();
+    let partly =
+        Sharing::new(&device.library).share_with(&reel(), &device.folder, &options, drop).unwrap();
     assert_eq!(partly.version, device.publish().0.version);
     assert_eq!(partly.version.files, 10_200);
 }

@@ -10,6 +10,7 @@ use countdown_content::{Hashes, Library, Manifest};
 use countdown_host::{Turn, files};
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_publishing::Sharing;
 use countdown_wire::Home;
 
 use super::sweep::{Freed, Granted, Wants};
@@ -86,7 +87,7 @@ impl Pruning<'_> {
             let LocalShare { home, library, name, id } = &share;
             let (_alone, mut staying) = (alone, HashSet::<Hash>::from_iter(kept.clone()));
             if kept.is_empty() {
-                library.clear_bases(name)?;
+                Sharing::new(library).clear_bases(name)?;
             }
             // The next version builds on this one, and a killed `share` may yet have published it. After
             // an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.

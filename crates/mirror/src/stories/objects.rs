@@ -1,6 +1,7 @@
 use std::fs;
 
 use countdown_content::{Pass, Survey};
+use countdown_publishing::Sharing;
 
 use super::{Mirror, rot, write};
 use crate::store::Store;
@@ -94,7 +95,9 @@ fn a_file_that_this_device_has_shared_is_served_at_once_but_counts_only_as_a_cop
     let (folder, library, name) =
         (mirror.top.path().join("work"), &mirror.share.library, &mirror.share.name);
     write(&folder.join("plate"), "plate");
-    library.bind(name, library.share(name, &folder, drop).unwrap().version.root, 0).unwrap();
+    library
+        .bind(name, Sharing::new(library).share(name, &folder, drop).unwrap().version.root, 0)
+        .unwrap();
     let root = mirror.hear_of(&[("moved", "plate")]);
     assert!(mirror.read(root, "moved").is_some() && !mirror.is_whole(root));
     mirror.open().copy_in(&mut vec![("moved".parse().unwrap(), super::entry("plate"))]).unwrap();

@@ -13,6 +13,7 @@ use countdown_host::OwnThread;
 use countdown_model::command::{Command, Issue, RunLocation};
 use countdown_model::{Hash, Name, Scope, SharePath};
 use countdown_peer::{Peer, PeerConfig};
+use countdown_publishing::Sharing;
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, index};
@@ -68,7 +69,7 @@ async fn measure(args: &Args) -> Result<()> {
     let (mut random, share) = (SmallRng::seed_from_u64(1), SHARE.parse::<Name>()?);
     let shots = write_shots(&bed, args.typical)?;
     let library = Library::open(bed.cast.folder("library"))?;
-    let version = library.share(&share, bed.cast.folder("files"), |_| {})?.version;
+    let version = Sharing::new(&library).share(&share, bed.cast.folder("files"), |_| {})?.version;
     library.bind(&share, version.root, bed.publish(version, &[]).await?)?;
     let thread = OwnThread::start("peers")?;
     let _peers = start_peers(&bed, &thread, Arc::new(library), &mut random).await?;

@@ -18,6 +18,7 @@ use countdown_model::command::Command;
 use countdown_model::group::Endpoint;
 use countdown_model::query::{Answer, Query};
 use countdown_model::{CapId, Scope, SharePath, limits};
+use countdown_publishing::Sharing;
 use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
@@ -112,7 +113,7 @@ async fn measure(args: &Args) -> Result<()> {
     let bulk_paths =
         if args.cold && args.bulk > 0 { files(COLD, COLD_FILES)? } else { paths.clone() };
     let (library, share) = (Library::open(home.library_dir())?, SHARE.parse()?);
-    let version = library.share(&share, &folder, |_| {})?.version;
+    let version = Sharing::new(&library).share(&share, &folder, |_| {})?.version;
     library.bind(&share, version.root, bed.publish(version, &servers).await?)?;
     let holders = bed.admit("holder", CONNECTIONS + usize::from(args.bulk)).await?;
     let each = issue(holders.clone(), PLENTY, 1);
