@@ -9,10 +9,13 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import fsspec
@@ -156,6 +159,75 @@ def test_a_late_worker_fails_even_if_it_makes_its_folders(
     assert names_in(source / "out") == (set() if end is failing else {"early"})
 
 
+def write_in_two_steps(folder: Path, go: Path) -> None:
+    write(folder / "first")
+    while not go.exists():
+        time.sleep(0.01)
+    if go.read_text() == "fail":
+        sys.exit(1)
+    write(folder / "second")
+
+
+def start_worker(kind: str, stack: ExitStack, *arguments: Path) -> None:
+    """``stack`` waits for its end."""
+    work, fork = partial(write_in_two_steps, *arguments), multiprocessing.get_context("fork")
+    if kind in ("thread", "process"):
+        worker = threading.Thread(target=work) if kind == "thread" else fork.Process(target=work)
+        worker.start()
+        stack.callback(worker.join)
+    elif kind in ("threads", "processes"):
+        executor = ThreadPoolExecutor(1) if kind == "threads" else ProcessPoolExecutor(1, fork)
+        stack.enter_context(executor).submit(work)
+    else:
+        pool = stack.enter_context(fork.Pool(1))
+        getattr(pool, kind)(partial(write_in_two_steps, arguments[0]), arguments[1:])
+
+
+WORKERS = ["thread", "process", "threads", "processes", "map_async", "imap_unordered"]
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+@pytest.mark.parametrize("kind", WORKERS)
+def test_a_worker_that_is_between_two_files_fails_it(
+    cluster: Cluster, writer: str, source: Path, tmp_path: Path, monkeypatch: Any, kind: str
+) -> None:
+    monkeypatch.setattr("countdown._workers.PATIENCE_SECONDS", 0)
+    with (
+        ExitStack() as stack,
+        pytest.raises(ValueError, match="had finished") as raised,
+        countdown.delivery(writer, "out") as folder,
+    ):
+        start_worker(kind, stack, folder, tmp_path / "go")
+        stack.callback(write, tmp_path / "go")
+        cluster.eventually((folder / "first").stat, FileNotFoundError)
+    assert names_in(raised.value.kept_folder) == {"first"}
+    assert not (source / "out").exists()
+
+
+@pytest.mark.parametrize(
+    ("kind", "end"), [*((it, "go") for it in WORKERS), ("process", "fail"), ("threads", "fail")]
+)
+def test_its_end_waits_for_a_worker_that_is_nearly_done_and_for_no_idle_pool(
+    writer: str, source: Path, tmp_path: Path, monkeypatch: Any, kind: str, end: str
+) -> None:
+    def let_it_go_on(seconds: float) -> None:
+        """Only the block's wait ends the worker's."""
+        write(tmp_path / end)
+        (tmp_path / end).rename(tmp_path / "signal")
+        time.sleep(seconds)
+
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=let_it_go_on)
+    monkeypatch.setattr("countdown._workers.time", clock)
+    monkeypatch.setattr("countdown._workers.PATIENCE_SECONDS", PATIENCE_SECONDS)
+    with ExitStack() as stack:
+        if end == "fail":
+            stack.enter_context(pytest.raises(ValueError, match="had finished"))
+        with countdown.delivery(writer, "out") as folder:
+            start_worker(kind, stack, folder, tmp_path / "signal")
+            stack.callback(let_it_go_on, 0)
+    assert names_in(source / "out") == (set() if end == "fail" else {"first", "second"})
+
+
 def test_deliveries_that_overlap_end_each_by_itself(writer: str, source: Path) -> None:
     def job(name: str, end: Any) -> None:
         with end(writer, "out") as folder:
@@ -279,7 +351,8 @@ def test_what_a_straggler_adds_while_it_is_sent_is_kept_and_fails_it(
         write(folder / "frame")
         os.utime(folder / "frame", (1, 1))
         cluster.pause("admin")
-        pool.submit(add_once_it_is_sent)
+        # The block would wait for a task of its own.
+        in_thread(pool.submit, add_once_it_is_sent)
     assert names_in(raised.value.kept_folder) == {"frame", "late"}
 
 

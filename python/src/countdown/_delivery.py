@@ -11,6 +11,7 @@ from typing import Any
 from countdown import _writing
 from countdown._closing import is_silent_exit
 from countdown._device import Command, Device, StrPath
+from countdown._workers import noting_workers
 
 
 @contextmanager
@@ -35,14 +36,21 @@ def delivery(
     options = _writing.options_of(wait=wait, replace=replace, message=message)
     options += [f"--trim={it}" for it in ([trim] if isinstance(trim, str) else trim)]
     batch = _Batch(Device.find(home, binary), *to, *options, "--", cap)
+    has_ended_cleanly = False
     try:
-        yield batch.folder
+        with noting_workers() as workers:
+            yield batch.folder
+        has_ended_cleanly = True
+        if batch.is_this_process_own():
+            workers.require_finished()
     except BaseException as error:
         if batch.is_this_process_own():
             # Whatever that raises, the block's own exception matters more.
             with suppress(OSError, ValueError):
                 batch.finish(b"keep\n")
             if kept := batch.kept_folder():
+                if has_ended_cleanly:
+                    vars(error)["kept_folder"] = kept
                 told = f"nothing was delivered, and the files are kept in {kept}"
                 if is_silent_exit(error):
                     raise ValueError(f"a delivery was open at the exit, so {told}") from None
