@@ -1,6 +1,6 @@
 # A trim misses frames that the receiver's folder lacks
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ The receiver lists its folder, and not the share.
 
 ## Fix
 
-None yet. The commit should carry the ranges, and be refused if the version that it builds on has another frame in them. That would also catch a frame that another writer delivers between the listing and the commit. Until then, bring the receiver's folder up to date first.
+The receiver lists the newest version's frames too. One that its folder lacks is deleted like any other, so the rule of publishing refuses the delivery with exit 2 until that folder is up to date. A writer without `--overwrite` learns one such name for each unit, as before. It costs one question to the grantors for each listing, and only with `--trim`.
+
+The first plan was for the commit to carry the ranges. That would also refuse a frame that another writer delivers between the listing and the commit. But such a frame equals one that came just after the trim, which must stay.
 
 ## Test
 
-`scripts/known-bugs/writes/trim-misses-a-receiver-that-is-behind.py` is expected to fail.
+`a_trim_fails_while_the_share_has_a_frame_that_the_receivers_folder_lacks` in `tests/cli/writes/retakes.rs`, with the newest version on either owner.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Hash, Name, Refusal, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 use countdown_publishing::Excludes;
 use countdown_wire::async_trait;
 
@@ -50,6 +50,9 @@ pub trait Owner: Send + Sync + 'static {
 
     /// The files and folders that the newest version has at `paths`.
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal>;
+
+    /// The files that the newest version has among the `frames`.
+    async fn frames(&self, share: &Name, frames: Scope) -> Result<Vec<SharePath>, Refusal>;
 
     /// Waits until nothing else publishes `folder` or displaces its files. The turn ends with the publisher.
     async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal>;

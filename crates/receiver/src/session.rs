@@ -27,7 +27,7 @@ use crate::partial::{Part, PartialFiles};
 use crate::rules::require_no_frame;
 use crate::sender::{Sender, Stop};
 use crate::staged::Staged;
-use crate::trim::frames_to_trim;
+use crate::trim::{frames_to_trim, shared_frames};
 
 /// Whole files of one connection that may wait for their sync. Each is open.
 const LANDING: usize = 32;
@@ -252,12 +252,14 @@ impl Session {
         id: u64,
         trim: Scope,
     ) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
-        let (sender, replies) = (self.gate().map(|it| it.sender.clone()), self.replies.clone());
-        let changes = outline(&self.added.lock());
+        let gate = self.gate().map(|it| (it.sender.clone(), it.scope.clone()));
+        let (replies, changes) = (self.replies.clone(), outline(&self.added.lock()));
         async move {
-            let sender = sender?;
+            let (sender, received) = gate?;
             sender.pay_for_an_answer().await?;
-            tell_left(id, move || frames_to_trim(&sender, &changes, &trim), &replies).await?;
+            let shared = shared_frames(&sender, &trim, &received).await?;
+            tell_left(id, move || frames_to_trim(&sender, &changes, &trim, shared), &replies)
+                .await?;
             Ok(FromReceiver::Done { id })
         }
     }

@@ -10,7 +10,7 @@ use countdown_content::{Library, LibraryError};
 use countdown_mirror::{Awaited, find_unmirrored, nudge};
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Name, Refusal, SharePath};
+use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_publishing::{Excludes, Sharing};
 use countdown_receiver::{Batch, Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::Share;
 use super::changes::Undeliverable;
-use super::hashes::newest_hashes;
+use super::hashes::{newest_frames, newest_hashes};
 use super::round::{Round, proposal};
 use super::turn::PublishingTurn;
 use crate::context::Context;
@@ -60,6 +60,12 @@ impl Owner for Deliveries {
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
         let (own, name) = (self.clone(), share.clone());
         on_a_thread(async move || newest_hashes(&own.context, &own.client, &name, &paths).await)
+            .await
+    }
+
+    async fn frames(&self, share: &Name, frames: Scope) -> Result<Vec<SharePath>, Refusal> {
+        let (own, name) = (self.clone(), share.clone());
+        on_a_thread(async move || newest_frames(&own.context, &own.client, &name, &frames).await)
             .await
     }
 

@@ -1,9 +1,11 @@
 //! Looks up paths in a share's newest version, wherever that is.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
-use countdown_client::Client;
+use countdown_client::{Client, Listed};
 use countdown_content::Kind;
-use countdown_model::{Name, Refusal, SharePath};
+use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_receiver::Hashes;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -22,15 +24,34 @@ pub(super) async fn newest_hashes(
     name: &Name,
     paths: &[SharePath],
 ) -> Result<Hashes> {
+    in_newest(context, client, name, async |newest| hashes_in(newest, paths).await).await
+}
+
+/// The files that it has among the `frames`. It blocks between its awaits.
+pub(super) async fn newest_frames(
+    context: &Context,
+    client: &Client,
+    name: &Name,
+    frames: &Scope,
+) -> Result<Vec<SharePath>> {
+    in_newest(context, client, name, async |newest| frames_in(newest, frames).await).await
+}
+
+/// A share that has ended has nothing.
+async fn in_newest<T: Default>(
+    context: &Context,
+    client: &Client,
+    name: &Name,
+    look_up: impl AsyncFn(&Contents) -> Result<T, Refusal>,
+) -> Result<T> {
     let mut share = client.share(name.clone()).await?;
     let mut tries = 1..TRIES;
     loop {
         if share.ended {
-            return Ok(Hashes::new());
+            return Ok(T::default());
         }
-        let (root, look_up) =
-            (share.newest.root, async |newest: &Contents| hashes_in(newest, paths).await);
-        let found = with_contents(context, client, &share, root, &[], look_up).await;
+        let root = share.newest.root;
+        let found = with_contents(context, client, &share, root, &[], &look_up).await;
         if found.is_err() {
             share = client.share(name.clone()).await?;
         }
@@ -56,5 +77,24 @@ async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Re
     let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
     let mut found: Hashes = found.try_filter_map(async |it| Ok(it)).try_collect().await?;
     found.insert(SharePath::root(), None);
+    Ok(found)
+}
+
+async fn frames_in(version: &Contents, frames: &Scope) -> Result<Vec<SharePath>, Refusal> {
+    let capability = match version {
+        Contents::Local(catalog) => return Ok(catalog.files(frames, |path, _| path)?),
+        Contents::Listed(capability) => capability,
+    };
+    let mut found = Vec::new();
+    for folder in BTreeSet::from_iter(frames.frames().iter().map(|it| &it.folder)) {
+        let entries = match capability.list(folder).await {
+            Ok(Listed::Folder { entries, .. }) => entries,
+            Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => continue,
+            Err(refusal) => return Err(refusal),
+        };
+        let files = entries.iter().filter(|it| it.kind.file().is_some());
+        let paths = files.filter_map(|it| folder.join(&it.name).ok());
+        found.extend(paths.filter(|it| frames.covers(it)));
+    }
     Ok(found)
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use super::{grant, put, receiving};
 use crate::common::{Cluster, Ran, write};
+use crate::folder_in_use::names;
 
 /// Renders the frames up to `last` of `r/b`, and the movie `r/daily_vLAST.mov`.
 fn render(cluster: &Cluster, cap: &str, last: u32, options: &str) -> Ran {
@@ -142,4 +143,31 @@ fn a_trim_finds_frames_in_either_unicode_form() {
     fs::remove_file(frame("take", 2)).unwrap();
     cluster.agent(1).ok(&format!("put {cap} take --trim \u{e9}/\u{e9}.%d.exr"));
     assert_eq!([1, 2].map(|number| frame("reel", number).exists()), [true, false]);
+}
+
+#[test]
+fn a_trim_fails_while_the_share_has_a_frame_that_the_receivers_folder_lacks() {
+    for is_newest_its_own in [false, true] {
+        let cluster = receiving(1);
+        cluster.admin().ok("owners reel --add peer-1");
+        write(cluster.path("theirs/r/b.1002.exr"), "theirs");
+        cluster.device("peer-1").ok("share theirs --name reel --path r");
+        let (cap, plain) = (grant(&cluster, "99 --overwrite"), grant(&cluster, "99"));
+        if is_newest_its_own {
+            assert_eq!(put(&cluster, &cap, "log", "log").code, 0);
+        }
+        write(cluster.path("take/b.1001.exr"), "new");
+        let trim = |cap: &str| format!("put {cap} take --path r --replace --trim r/b.####.exr");
+        for cap in [&cap, &plain] {
+            let told = cluster.agent(1).refused(2, &trim(cap));
+            assert!(told.contains("r/b.1002.exr"), "{told}");
+        }
+        assert_eq!(names(&cluster, "r"), "b.1002.exr");
+        cluster.agent(1).ok(&format!("{}@1001-1001", trim(&cap)));
+
+        let newest = cluster.admin().ok("grant reel --to admin --reads 99 --path r");
+        cluster.admin().ok(&format!("get {newest} reel"));
+        cluster.agent(1).ok(&trim(&cap));
+        assert_eq!(names(&cluster, "r"), "b.1001.exr");
+    }
 }
