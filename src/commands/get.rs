@@ -184,7 +184,10 @@ impl Get {
         if let Some(record) = base.as_ref().filter(|_| asked.scope.is_none())
             && capability.terms().await?.scope.covers(&SharePath::root())
         {
-            self.refuse_deleted_files(record, &inventory)?;
+            self.refuse_deleted_files(
+                &record.clone().of_version(capability.version()),
+                &inventory,
+            )?;
         }
         let mut copy = copy.recording(base);
         if (self.delete || self.watch || self.adopt) && !self.replace {
@@ -250,9 +253,9 @@ impl Get {
         let paths = Vec::from_iter(paths.filter(|it| deleted.contains(*it) && is_absent(it)));
         let Some(first) = paths.first() else { return Ok(()) };
         Err(Refusal::BadInput(format!(
-            "nothing was fetched, as this is an earlier version, and `share` would publish {} that \
-             this folder has since deleted, such as `{first}`; catch up with a capability for the \
-             newest version, or name what is to come back with --path",
+            "nothing was fetched, as this version has {} that this folder has deleted, such as \
+             `{first}`, which `share` would publish again; catch up with a capability that has \
+             --follow, or name what is to come back with --path",
             counted(paths.len() as u64, "file")
         )))
     }

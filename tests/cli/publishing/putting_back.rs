@@ -141,19 +141,29 @@ fn a_job_may_be_given_versions_in_any_order() {
 
 #[test]
 fn a_whole_earlier_version_brings_back_no_deleted_file_unless_that_is_named() {
-    let (cluster, _) = with_a_first_version("admin");
-    let admin = cluster.admin();
-    let cap = admin.ok("grant reel --to admin --reads 99");
-    shell(&cluster, "rm reel/b reel/c");
-    admin.ok(&format!("{SHARE} --wait"));
-    let told = admin.refused(2, &format!("get {cap} reel"));
-    assert!(told.contains("2 files") && told.contains("--path"), "{told}");
-    admin.ok(SHARE);
-    assert_eq!(names(&cluster, ""), "a sh/");
-    admin.ok(&format!("get {cap} elsewhere"));
-    admin.ok(&format!("get {cap} reel --path b"));
-    admin.ok(SHARE);
-    assert_eq!(names(&cluster, ""), "a b sh/");
+    for name in ["admin", "agent-1"] {
+        let (cluster, _) = with_a_first_version(name);
+        let (admin, holder) = (cluster.admin(), cluster.device(name));
+        let grant = |more| admin.ok(&format!("grant reel --to {name} --reads 99{more}"));
+        let cap = grant("");
+        shell(&cluster, "rm reel/b reel/c");
+        admin.ok(&format!("{SHARE} --wait"));
+        let told = holder.refused(2, &format!("get {cap} reel"));
+        assert!(told.contains("2 files") && told.contains("--path"), "{told}");
+        holder.ok(&format!("get {} reel", grant("")));
+        admin.ok(SHARE);
+        assert_eq!(names(&cluster, ""), "a sh/");
+        holder.ok(&format!("get {cap} elsewhere"));
+        holder.ok(&format!("get {cap} reel --path b"));
+        admin.ok(SHARE);
+        assert_eq!(names(&cluster, ""), "a b sh/");
+
+        // Another folder's new file may have a deleted one's name.
+        shell(&cluster, "mkdir other; echo new > other/c");
+        admin.ok("share other --name reel --path c");
+        holder.ok(&format!("get {} reel", grant(" --follow")));
+        assert!(cluster.path("reel/c").exists());
+    }
 }
 
 #[test]

@@ -32,12 +32,14 @@ impl Record {
         Ok(rows.filter(|(_, it)| State::content(it.had).is_some()).map(|it| it.0).collect())
     }
 
-    /// The paths that a main folder has deleted since the version that is being fetched, if that is known to
-    /// be an earlier one. `share` would publish them again.
+    /// The paths that a main folder has deleted since the version that is being fetched, unless that is known to
+    /// be the newest. `share` would publish them again. A mere holder is not told which version it has, so all
+    /// deletions count for it.
     pub fn deleted_since(&self) -> io::Result<HashSet<SharePath>> {
         let mut deleted = HashSet::new();
         let is_main = || self.head().is_ok_and(|head| head.last.is_some() && head.is_main);
-        if let Some(number) = self.earlier.filter(|_| is_main()) {
+        let earlier = self.earlier.or((self.number == 0).then_some(0));
+        if let Some(number) = earlier.filter(|_| is_main()) {
             self.any(|path, row| {
                 if row.noted.unwrap_or(row.had).is_none() && row.seen_in > number {
                     deleted.insert(path.clone());
