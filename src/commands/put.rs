@@ -35,8 +35,8 @@ pub(super) struct Manner {
     /// Return only when every full mirror has the files too
     #[arg(long)]
     wait: bool,
-    /// Replace any file, but one that `get` fetched only if it is still that version. Needs a grant
-    /// with --overwrite
+    /// Replace any file, but in a folder that `get` filled only the versions that it fetched. Needs a
+    /// grant with --overwrite
     #[arg(long)]
     replace: bool,
     #[command(flatten)]

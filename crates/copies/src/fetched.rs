@@ -115,10 +115,10 @@ impl Fetched {
     }
 
     /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.
-    /// `None` if it had nothing.
+    /// `None` if no download has looked there.
     pub fn earlier(&self, path: &SharePath, edited: Content) -> Option<Replace> {
         match self.contents(path)[..] {
-            [] => None,
+            [] => self.record.lock().may_have_covered(path).then_some(Replace::NewToCopy),
             [only] => Some(Replace::IfStartsWith(only)),
             _ => Some(Replace::If(edited.hash)),
         }

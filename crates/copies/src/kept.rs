@@ -510,6 +510,9 @@ impl KeptCopy {
             if adopts {
                 record.lock().recall_other_copies();
             }
+            if purpose != Purpose::Look {
+                record.lock().note_covered([&scopes.asked, &scopes.held]);
+            }
             let needs_record = purpose == Purpose::Update || adopts;
             let rules = Rules { overwrites, adopts, needs_record, is_shared, ignores_case };
             let mut guard = Guard::new(record, rules, changes).sparing(spared);
@@ -541,7 +544,7 @@ impl KeptCopy {
             }
             let top = top.canonicalize().map_err(failed)?;
             let mut record = Record::open(&cache_dir, &top, identity, share);
-            record.begin_with_modes();
+            record.begin();
             Ok(Arc::new(Mutex::new(record)))
         })
         .await

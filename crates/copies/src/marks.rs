@@ -59,6 +59,10 @@ impl Mark {
     pub(crate) const PLAIN: Self = Self([4; 16]);
     /// In place of [`Self::HAS_MODES`]: such marks have been made from the cached listings.
     pub(crate) const MODES_SOUGHT: Self = Self([5; 16]);
+    /// At a path's place for coverage: a download has looked for all that the share has there.
+    pub(crate) const COVERED: Self = Self([6; 16]);
+    /// At the top folder's place for coverage: the record has those marks, as one of release 0.7 has not.
+    pub(crate) const HAS_COVERAGE: Self = Self([7; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {

@@ -9,7 +9,7 @@
 //! outside the copy, which then holds nothing but the share's files. Each folder that has been at the
 //! copy's path has its own, which starts as the one that was used last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use countdown_host::files;
-use countdown_model::{Hash, Origin, Refusal, ShareId, SharePath, escape};
+use countdown_model::{Hash, Origin, Refusal, Scope, ShareId, SharePath, escape};
 
 use super::folding::fold;
 use super::marks::{Claim, Identity, Key, Mark};
@@ -80,6 +80,12 @@ impl Place {
     /// Where the marks about this file's mode are.
     pub fn of_mode(self) -> Self {
         Self::from_key(Mark::file(Hash(blake3::derive_key("countdown copy mode", &self.key()))).0)
+    }
+
+    /// Where the record says whether a download has covered `path`.
+    fn of_coverage(path: &str) -> Self {
+        let hash = blake3::derive_key("countdown copy coverage", path.as_bytes());
+        Self::from_key(Mark::file(Hash(hash)).0)
     }
 
     pub fn key(self) -> Key {
@@ -169,11 +175,31 @@ impl Record {
         self.has(Place::of(&SharePath::root(), false).of_mode(), Mark::HAS_MODES)
     }
 
-    /// Makes that so for a record that is still empty.
-    pub fn begin_with_modes(&mut self) {
+    /// Notes that a record which is still empty will have all modes, and all coverage.
+    pub fn begin(&mut self) {
         if self.marks.all.is_empty() {
             self.add(Place::of(&SharePath::root(), false).of_mode(), Mark::HAS_MODES);
+            self.add(Place::of_coverage(""), Mark::HAS_COVERAGE);
         }
+    }
+
+    /// Notes that a download looks for all that both scopes cover. Frames count as their whole folder.
+    pub fn note_covered(&mut self, scopes: [&Scope; 2]) {
+        let [one, other] = scopes.map(|it| {
+            BTreeSet::from_iter(it.paths().iter().chain(it.frames().iter().map(|it| &it.folder)))
+        });
+        for (paths, others) in [(&one, &other), (&other, &one)] {
+            let others = BTreeSet::from_iter(others.iter().map(|it| it.as_str()));
+            for path in paths.iter().filter(|it| it.lineage().any(|it| others.contains(it))) {
+                self.add(Place::of_coverage(path.as_str()), Mark::COVERED);
+            }
+        }
+    }
+
+    /// Whether some download would have brought a file at `path`, had the share had one then.
+    pub fn may_have_covered(&self, path: &SharePath) -> bool {
+        !self.has(Place::of_coverage(""), Mark::HAS_COVERAGE)
+            || path.lineage().any(|it| self.has(Place::of_coverage(it), Mark::COVERED))
     }
 
     /// Whether it is of release 0.6, and the cached listings have not been searched for its modes.

@@ -50,6 +50,8 @@ pub enum Replace {
     IfStartsWith([u8; 10]),
     /// Any. Another's file needs the right to overwrite.
     Any,
+    /// Like [`Self::Own`], for a name that the writer's fetched folder has never had.
+    NewToCopy,
 }
 
 impl Replace {

@@ -62,7 +62,7 @@ impl Claim {
             |it: Option<Content>| it.map_or(Replaceable::Nothing, |it| Replaceable::File(it.hash));
         match (self.replace, found) {
             (Replace::Any, _) if self.rights == Rights::Overwrite => Replaceable::AnyFile,
-            (Replace::Any | Replace::Own, _) => file(self.own),
+            (Replace::Any | Replace::Own | Replace::NewToCopy, _) => file(self.own),
             (_, Found::File(there)) if self.may_replace(there) => file(there),
             _ => Replaceable::Nothing,
         }
@@ -98,7 +98,7 @@ impl Claim {
         let starts_with = |start: &[u8]| there.is_some_and(|it| it.hash.0.starts_with(start));
         match self.replace {
             Replace::Nothing => false,
-            Replace::Own => is_own,
+            Replace::Own | Replace::NewToCopy => is_own,
             Replace::If(hash) => is_entitled && starts_with(&hash.0),
             Replace::IfStartsWith(start) => is_entitled && starts_with(&start),
             Replace::Any => is_entitled,
@@ -110,8 +110,12 @@ impl Claim {
         let may_overwrite = self.rights == Rights::Overwrite;
         let way_out = match (may_overwrite, self.replace) {
             (true, Replace::Any) => "use another name",
+            (true, Replace::NewToCopy) => {
+                "this folder has not fetched what is there, so move yours away, `get` the folder, and \
+                 compare them. To replace that file unseen, put a copy of yours"
+            }
             (true, _) => "use another name, or `put --replace`",
-            (false, Replace::Any) => {
+            (false, Replace::Any | Replace::NewToCopy) => {
                 "--replace needs a grant with --overwrite, so ask an owner for one, or use another name"
             }
             (false, _) => "use another name, or `put --replace` under a grant with --overwrite",
@@ -162,8 +166,9 @@ mod tests {
     fn claims() -> impl Iterator<Item = Claim> {
         let named =
             [2, 3].map(|it| [Replace::If(content(it).hash), Replace::IfStartsWith([it; 10])]);
-        let replaces =
-            [Replace::Nothing, Replace::Own, Replace::Any].into_iter().chain(named.concat());
+        let replaces = [Replace::Nothing, Replace::Own, Replace::NewToCopy, Replace::Any]
+            .into_iter()
+            .chain(named.concat());
         let with_rights = |it| [(it, Rights::Create), (it, Rights::Overwrite)];
         replaces.flat_map(with_rights).flat_map(|(replace, rights)| {
             let claim =
@@ -181,7 +186,7 @@ mod tests {
                 (Replace::If(hash), _) if hash != there.hash => Verdict::Conflict,
                 (Replace::IfStartsWith([3, ..]) | Replace::Nothing, _) => Verdict::Conflict,
                 _ if is_own => Verdict::Replace,
-                (Replace::Own, _) | (_, Rights::Create) => Verdict::Conflict,
+                (Replace::Own | Replace::NewToCopy, _) | (_, Rights::Create) => Verdict::Conflict,
                 _ => Verdict::Replace,
             };
             assert_eq!(claim.verdict(Found::File(Some(there))), expected, "{claim:?}");

@@ -236,3 +236,40 @@ fn an_edit_that_was_offered_and_then_undone_is_not_left_out() {
     artists.edit("w1/comp/b.nk", "ana");
     assert_eq!(artists.put(1, "w1 --replace").code, 2);
 }
+
+#[test]
+fn a_new_name_replaces_no_file_that_a_colleague_has_put_there() {
+    let artists = Artists::new();
+    for name in ["comp/new.nk", "comp/v2/new.nk"] {
+        artists.edit(&format!("w2/{name}"), "ben");
+        artists.delivers(2, "w2 --replace");
+        artists.edit(&format!("w1/{name}"), "ana");
+        for rest in ["w1 --replace".into(), format!("w1/{name} --path {name} --replace")] {
+            let ran = artists.put(1, &rest);
+            assert!(ran.code == 2 && ran.stderr.contains("`get` the folder"), "{ran:?}");
+        }
+        let shared = || fs::read(artists.cluster.path("reel").join(name)).unwrap();
+        assert_eq!(shared(), b"ben");
+
+        fs::rename(artists.cluster.path("w1").join(name), artists.cluster.path("mine")).unwrap();
+        artists.delivers(1, &format!("mine --path {name} --replace"));
+        assert_eq!(shared(), b"ana");
+        fs::remove_file(artists.cluster.path("w2").join(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_job_that_fetched_only_its_plates_replaces_an_earlier_render() {
+    let artists = Artists::new();
+    let (admin, agent) = (artists.cluster.admin(), artists.cluster.agent(1));
+    let plates = admin.ok("grant reel --to agent-1 --reads 99 --path plates");
+    let gets = [format!("{plates} job0"), format!("{} job1 --path plates", artists.reads[0])];
+    for (job, get) in gets.iter().enumerate() {
+        assert_eq!(agent.once_available(&format!("get {get}")).code, 0);
+        artists.edit(&format!("job{job}/comp/a.nk"), get);
+        artists.delivers(1, &format!("job{job} --replace"));
+        assert_eq!(artists.shared()[0], *get);
+        artists.edit("reel/comp/a.nk", "the owner's");
+        admin.ok("share reel --name reel");
+    }
+}

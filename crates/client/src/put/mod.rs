@@ -53,7 +53,7 @@ impl Client {
     /// [Plans](Self::plan) a delivery of `local`, and [delivers](Self::deliver) that.
     ///
     /// If this device has downloaded those paths into that folder, what is as the download wrote it is not sent,
-    /// and [`Replace::Any`] replaces a downloaded file only if the share still has that version of it.
+    /// and [`Replace::Any`] replaces only the versions that were downloaded, wherever a download has looked.
     pub async fn put(
         &self,
         cap: CapId,
