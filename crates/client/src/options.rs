@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use countdown_model::read::Operation;
+use countdown_model::read::{Operation, Waits};
 use countdown_model::{CapId, DeviceId, Refusal};
 use tokio::time::Instant;
 
@@ -32,6 +32,10 @@ pub struct Exchange<'a> {
     pub operation: &'a Operation,
     /// From [`crate::Capability::tagged`]; otherwise 0.
     pub tag: u64,
+    /// When the operation had its routes, and began to look for a peer.
+    pub routed_at: Instant,
+    /// When the connection that carried it was made.
+    pub connected_at: Instant,
     /// No byte of the request left before this.
     pub sent_at: Instant,
     pub answered_at: Instant,
@@ -39,6 +43,8 @@ pub struct Exchange<'a> {
     pub result: Result<usize, &'a Refusal>,
     /// The peer is a mirror that first had to fetch some of it.
     pub fetched: bool,
+    /// All zero for a refusal.
+    pub waits: Waits,
     /// The reader had moved to another peer or given up.
     pub abandoned: bool,
 }

@@ -94,11 +94,23 @@ pub struct Units {
     pub waited: bool,
 }
 
+/// How long a request waited at a peer before its reply was begun, in microseconds. It is the peer's
+/// own word, for tools that show where time goes. Nothing may be decided by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// For a unit, or for the grantors to confirm a version.
+    pub units: u32,
+    pub fetch: u32,
+    pub disk: u32,
+    /// Behind the connection's other requests.
+    pub turn: u32,
+}
+
 /// The head of one frame from a serving peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromPeer {
     /// The rest of the frame is the proof and the bytes, as the content crate lays them out.
-    Served { id: u64, units: Units },
+    Served { id: u64, units: Units, waits: Waits },
     /// The rest of the frame may prove that a path is absent.
     Refused { id: u64, refusal: Refusal },
     /// A peer that is `cut_off` has asked the grantors for units, and has waited too long to hear.
@@ -112,5 +124,5 @@ pub enum FromPeer {
     /// The peer is about to close this connection.
     Closing(Refusal),
     /// Like `Served`, from a mirror that first had to fetch something.
-    Fetched { id: u64, units: Units },
+    Fetched { id: u64, units: Units, waits: Waits },
 }

@@ -159,7 +159,8 @@ impl Receiver {
     async fn serve(self: Arc<Self>, mut connection: Connection, writer: Writer) {
         let arrival = self.arrivals.lock().entry(writer.terms.share).or_default().next();
         // At once, as the gate may take long at a busy receiver. The session shows life meanwhile.
-        let welcome = FromPeer::Served { id: 0, units: Default::default() };
+        let welcome =
+            FromPeer::Served { id: 0, units: Default::default(), waits: Default::default() };
         if connection.writer.send(&welcome).await.is_ok() {
             let writer = Arc::new(writer);
             session::run(connection, writer.clone(), self.gate(&writer, arrival)).await;

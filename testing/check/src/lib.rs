@@ -14,6 +14,7 @@ mod fault_list;
 mod histogram;
 mod period;
 mod random;
+mod stages;
 mod strain;
 mod summary;
 mod versions;
@@ -24,7 +25,8 @@ pub use plan::Plan;
 pub use record::Record;
 pub use report::Report;
 pub use scenario::{Scenario, Size};
-pub use strain::{Strain, Strains};
+pub use stages::{Stage, Stages};
+pub use strain::{Program, SetUp, Step, Strain, Strains, Usage};
 pub use summary::Summary;
 pub use versions::Versions;
 

@@ -15,7 +15,7 @@ use crate::period::{Period, Tally};
 use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node, PlannedRead};
 use crate::scenario::Plain;
 use crate::summary::SMALL_KIB;
-use crate::{Histogram, LATE, Micros, NEVER, Plan, Strains, Versions};
+use crate::{Histogram, LATE, Micros, NEVER, Plan, Stages, Strains, Versions};
 
 /// Everything that one machine saw, in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -92,6 +92,8 @@ pub struct Read {
     /// A mirror that was asked lacked the bytes: it fetched them, or sent the reader on.
     pub cache_miss: bool,
     pub answer: Answer,
+    /// They add up to the wait of a scheduled read that was served.
+    pub stages: Stages,
 }
 
 /// What came back.
@@ -292,6 +294,7 @@ impl Record {
         self.versions.absorb(&other.versions);
         self.gaps.append(&mut other.gaps);
         self.cpu += other.cpu;
+        self.strains.absorb(other.strains);
         self.lateness.merge(&other.lateness);
         self.round_trips.merge(&other.round_trips);
         self.syncs.merge(&other.syncs);

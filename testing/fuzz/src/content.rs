@@ -143,7 +143,10 @@ fn answer(scope: &Scope, operation: &Operation) -> Option<Vec<u8>> {
 fn exchange(scope: &Scope, operation: &Operation) -> Option<Vec<u8>> {
     Some(
         [
-            encode(&(operation, FromPeer::Served { id: 1, units: Default::default() })),
+            encode(&(
+                operation,
+                FromPeer::Served { id: 1, units: Default::default(), waits: Default::default() },
+            )),
             answer(scope, operation)?,
         ]
         .concat(),

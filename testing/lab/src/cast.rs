@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use countdown_client::Client;
 use countdown_grantor::found;
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::group::{Endpoint, Roster};
@@ -130,6 +131,18 @@ impl Cast {
         };
         let invited = patiently(|| admin.command(invite.clone())).await;
         invited.map(drop).with_context(|| format!("cannot invite {name}"))
+    }
+
+    /// Returns once the serving device `name` has told the group that all its copies are whole.
+    pub async fn await_copies(&self, admin: &Group, name: &str) -> Result<()> {
+        let mirror = Client::new(self.link(name, &admin.roster()).led_by(admin.leader()));
+        let copied = eventually(|| async {
+            match mirror.appointments().await?.into_iter().find(|it| !it.is_complete()) {
+                Some(it) => Err(Refusal::Unavailable(format!("its report is {:?}", it.report))),
+                None => Ok(()),
+            }
+        });
+        copied.await.with_context(|| format!("{name} did not finish its copy"))
     }
 
     /// The command with which an invited device joins.

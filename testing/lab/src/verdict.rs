@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use countdown_check::record::Fault;
 use countdown_check::{Plan, Record, Report, Scenario, Size, Summary};
 
-const RECORD_HEADER: &[u8] = b"countdown record 6\n";
+const RECORD_HEADER: &[u8] = b"countdown record 7\n";
 
 /// What was, or is to be, played.
 #[derive(Debug, clap::Args)]
@@ -166,6 +166,7 @@ pub fn report_of(plan: &Plan, record: &Record, faults: &[Fault]) -> Result<Repor
 pub fn publish(report: &Report, out: &Path) -> Result<bool> {
     write(&out.join("report.json"), report.json())?;
     write(&out.join("report.html"), report.html())?;
+    write(&out.join("time.md"), report.time_tables())?;
     println!("{report}");
     Ok(report.passed())
 }

@@ -78,7 +78,10 @@ fn stand_in_at(peer: &Peer, host: HostId, holders: Arc<Holders>) {
 
 /// As at a real receiver, an operation goes on if its writer hangs up.
 async fn receive(holders: Arc<Holders>, run: PeerRun, mut link: Connection, writer: Arc<Writer>) {
-    link.writer.send(&FromPeer::Served { id: 0, units: Default::default() }).await.ok();
+    link.writer
+        .send(&FromPeer::Served { id: 0, units: Default::default(), waits: Default::default() })
+        .await
+        .ok();
     let (replies, mut queue) = mpsc::unbounded_channel();
     let listening = async {
         while let Ok(ToReceiver::Commit { id, .. }) = link.reader.message().await {

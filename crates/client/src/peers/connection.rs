@@ -10,7 +10,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
-use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::read::{FromPeer, ToPeer, Waits};
 use countdown_scheduler::timing::OVERDUE;
 use countdown_scheduler::{ConnectionId, Frame, Reply, Settled};
 use countdown_wire::{Connection, FrameReader, FrameWriter, Rank};
@@ -28,14 +28,16 @@ struct Task {
     driver: Arc<Driver>,
     id: ConnectionId,
     peer: Endpoint,
+    connected_at: Instant,
     is_error: bool,
 }
 
-/// A reply, and whether its peer first had to fetch.
-type Answer = (Settled<Arc<Call>>, Result<Bytes, (Refusal, Bytes)>, bool);
+/// A reply, and whether its peer first had to fetch, and what it waited for there.
+type Answer = (Settled<Arc<Call>>, Result<Bytes, (Refusal, Bytes)>, bool, Waits);
 
 pub fn spawn(runtime: &Handle, driver: Arc<Driver>, id: ConnectionId, signal: Arc<Notify>) {
-    let task = Task { peer: driver.endpoint(id.peer), driver, id, is_error: true };
+    let (peer, connected_at) = (driver.endpoint(id.peer), Instant::now());
+    let task = Task { peer, driver, id, connected_at, is_error: true };
     runtime.spawn(task.run(signal));
 }
 
@@ -53,7 +55,12 @@ async fn arrival(reader: &mut FrameReader, received: u64) -> io::Result<Option<B
 
 impl Task {
     async fn run(mut self, signal: Arc<Notify>) {
-        match async { self.exchange(self.dial().await?, &signal).await }.await {
+        let talk = async {
+            let connection = self.dial().await?;
+            self.connected_at = Instant::now();
+            self.exchange(connection, &signal).await
+        };
+        match talk.await {
             Ok(()) => self.is_error = false,
             Err(error) => {
                 if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
@@ -201,15 +208,16 @@ impl Task {
     ) -> io::Result<()> {
         let was_fetched = matches!(head, FromPeer::Fetched { .. });
         match head {
-            FromPeer::Served { id, units } | FromPeer::Fetched { id, units } => {
+            FromPeer::Served { id, units, waits } | FromPeer::Fetched { id, units, waits } => {
                 let reply = Reply::Served { bytes: body.len(), units, was_fetched };
                 let settled = scheduler.on_reply(self.id, id, reply, now);
-                answers.extend(settled.map(|it| (it, Ok(body), was_fetched)));
+                answers.extend(settled.map(|it| (it, Ok(body), was_fetched, waits)));
             }
             FromPeer::Refused { id, refusal } => {
                 let refusal = escaped(refusal);
                 let settled = scheduler.on_reply(self.id, id, Reply::Refused(&refusal), now);
-                answers.extend(settled.map(|it| (it, Err((refusal, body)), false)));
+                answers
+                    .extend(settled.map(|it| (it, Err((refusal, body)), false, Waits::default())));
             }
             FromPeer::Pong { cut_off, is_fetching, .. } => {
                 scheduler.on_pong(self.id, cut_off, is_fetching, now);
@@ -228,7 +236,7 @@ impl Task {
         Ok(())
     }
 
-    fn deliver(&self, (settled, result, fetched): Answer) {
+    fn deliver(&self, (settled, result, fetched, waits): Answer) {
         if let Some(observer) = &self.driver.observer {
             let Request { cap, operation, tag, .. } = &settled.payload.request;
             observer(&Exchange {
@@ -236,10 +244,13 @@ impl Task {
                 cap: *cap,
                 operation,
                 tag: *tag,
+                routed_at: settled.payload.made_at,
+                connected_at: self.connected_at,
                 sent_at: Instant::from_std(settled.sent_at),
                 answered_at: Instant::now(),
                 result: result.as_ref().map(Bytes::len).map_err(|(refusal, _)| refusal),
                 fetched,
+                waits,
                 abandoned: settled.is_abandoned,
             });
         }

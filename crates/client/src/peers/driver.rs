@@ -60,6 +60,7 @@ pub trait Payer: Send + Sync {
 /// A read's request, and the mail for its caller.
 pub struct Call {
     pub request: Request,
+    pub made_at: Instant,
     mailbox: Mutex<(VecDeque<Mail>, Option<Waker>)>,
 }
 
@@ -150,7 +151,7 @@ impl Driver {
 
 impl Call {
     pub fn new(request: Request) -> Self {
-        Self { request, mailbox: Mutex::default() }
+        Self { request, made_at: Instant::now(), mailbox: Mutex::default() }
     }
 
     pub fn deliver(&self, mail: Mail) {

@@ -360,7 +360,7 @@ impl World {
         let mood = self.mood(peer);
         let mut state = self.state();
         let served = out.push_with(
-            &FromPeer::Served { id, units: Default::default() },
+            &FromPeer::Served { id, units: Default::default(), waits: Default::default() },
             |body| match mood {
                 Mood::Dark => Err(Refusal::NoMajority.into()),
                 Mood::SlowSource => Err(Refusal::Fetching.into()),

@@ -8,6 +8,7 @@ use super::faults::{InReach, Recovery, in_reach, recoveries};
 use super::group::GroupFigures;
 use super::periods::{PeriodFigures, Server, periods};
 use super::refills::{Refills, refills};
+use super::time::{Stretch, stretches_of};
 use crate::checks::Run;
 use crate::summary::{Count, SIZE_CLASSES, SMALL_KIB, Wait, bin_width};
 use crate::{Histogram, Micros, SECOND};
@@ -71,6 +72,7 @@ pub struct Figures {
     pub seconds: Vec<PeriodFigures>,
     pub servers: Vec<Server>,
     pub timeline: Vec<Step>,
+    pub time: Vec<Stretch>,
 }
 
 /// Milliseconds. A miss is infinite.
@@ -235,6 +237,7 @@ impl Figures {
             seconds: each_second,
             servers,
             timeline: timeline(run),
+            time: stretches_of(run),
         }
     }
 }

@@ -30,7 +30,7 @@ pub struct Middle {
 /// By the name of the group. Empty unless each of the plan's machines ran by itself.
 pub(super) fn machines(run: &Run, period: &Range<Micros>) -> BTreeMap<String, Machines> {
     let plan = run.plan;
-    if run.parts.len() != plan.machines.len() {
+    if run.parts.len() != plan.machines.len() || run.parts.len() == 1 {
         return BTreeMap::new();
     }
     let mut groups: BTreeMap<&str, BTreeSet<u32>> = BTreeMap::new();

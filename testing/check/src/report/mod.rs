@@ -9,6 +9,7 @@ mod periods;
 mod plot;
 mod refills;
 mod text;
+mod time;
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,7 @@ pub use group::{ErrandFigures, GroupFigures};
 pub use machines::{Machines, Middle};
 pub use periods::{PeriodFigures, Readers, Server, Spread, Unstarved};
 pub use refills::*;
+pub use time::{Cores, Finished, Laggard, ReadStages, SlowServer, Stretch, Use};
 
 use crate::checks::Run;
 use crate::record::Fault;

@@ -156,10 +156,10 @@ impl PeriodFigures {
     }
 }
 
-/// What the machines that were not starved saw in a period, unless those are all.
+/// What the machines that were not starved saw in a period, unless those are all or none.
 fn unstarved(run: &Run, period: Period) -> Option<Tally> {
     let kept = Vec::from_iter(run.parts.iter().filter(|part| !part.strains.is_starved()));
-    (kept.len() < run.parts.len()).then(|| {
+    (1..run.parts.len()).contains(&kept.len()).then(|| {
         let mut sum = Tally::default();
         let tallies = kept.iter().filter_map(|part| part.totals.periods.get(&period));
         tallies.for_each(|tally| sum.merge(tally));

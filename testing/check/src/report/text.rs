@@ -32,6 +32,7 @@ impl fmt::Display for Report {
         write_stalls(f, &self.figures)?;
         writeln!(f, "{}", self.figures.group)?;
         self.figures.phases.iter().try_for_each(|phase| writeln!(f, "{phase}"))?;
+        self.figures.time.iter().try_for_each(|stretch| stretch.write_reads(f))?;
         let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;
         writeln!(
             f,

@@ -40,6 +40,9 @@ pub struct Scenario {
     pub give_up_ms: f64,
     /// The share gets a version this often, and every capability follows.
     pub publish_every_s: Option<f64>,
+    /// The load begins while the mirrors make their first copies.
+    #[serde(default)]
+    pub while_copying: bool,
     pub sites: Vec<Site>,
     pub grantors: Grantors,
     pub devices: Vec<DeviceGroup>,

@@ -6,6 +6,7 @@
 mod leaves;
 mod reduce;
 mod stalls;
+pub(crate) mod time;
 mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,7 @@ use crate::world::World;
 use crate::{Error, Histogram, Micros, Plan, SECOND, Strains, Versions, random};
 
 /// Magic and format version.
-const HEADER: &[u8] = b"countdown-summary\x00\x05";
+const HEADER: &[u8] = b"countdown-summary\x00\x06";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
 /// The targets on waits are for reads up to this size.
@@ -44,6 +45,7 @@ pub struct Summary {
     pub(crate) versions: Versions,
     pub(crate) totals: Totals,
     pub(crate) strains: Strains,
+    pub(crate) read_times: Vec<time::ReadTimes>,
     pub(crate) gaps: Vec<String>,
 }
 

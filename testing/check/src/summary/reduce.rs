@@ -16,6 +16,7 @@ pub(super) struct Reducer<'a> {
     pub world: &'a World<'a>,
     pub record: &'a Record,
     pub totals: Totals,
+    pub entitled: Vec<&'a Read>,
 }
 
 /// What the plan and this machine know about the end of one capability.
@@ -58,7 +59,7 @@ impl Summary {
         };
 
         let totals = Totals { periods: record.control.periods.clone(), ..Totals::default() };
-        let mut reducer = Reducer { plan, world: &world, record, totals };
+        let mut reducer = Reducer { plan, world: &world, record, totals, entitled: Vec::new() };
         let mut leaves = Vec::new();
         for (cap, mut reads) in by_leaf {
             reads.sort_by_key(|read| read.sent);
@@ -80,6 +81,7 @@ impl Summary {
             revocations: record.revocations.clone(),
             probes: telling_probes(record, |cap| fate(cap).revoked_from),
             versions: record.versions.clone(),
+            read_times: super::time::read_times(plan, &reducer.entitled),
             totals: reducer.finish(),
             strains: record.strains.clone(),
             gaps: record.gaps.clone(),

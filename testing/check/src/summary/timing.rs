@@ -142,6 +142,7 @@ impl<'a> Reducer<'a> {
         span: Span,
         first: bool,
     ) {
+        self.entitled.push(read);
         let miss = self.miss(read);
         let add = |waits: &mut Histogram, from: Micros| match miss {
             Some(_) => waits.add_misses(1),

@@ -93,6 +93,7 @@ impl Run {
                 told: false,
                 cache_miss: false,
                 answer,
+                stages: Default::default(),
             });
         }
         record.refills.extend((0..plan.duration / SECOND).map(|second| {

@@ -204,6 +204,7 @@ async fn start_servers(
         launch.cores = Some(cores.clone());
         let mut server = launch.start()?;
         server.expect("serving").await?;
+        bed.cast.await_copies(&bed.admin, name).await?;
         anyhow::Ok((server, bed.cast.endpoint(name, address)))
     };
     let Some(mib) = args.cache_mib else {

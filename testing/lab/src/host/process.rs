@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use countdown_check::Usage;
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process, set_parent_process_death_signal,
     waitid,
@@ -117,7 +118,11 @@ impl Process {
 
     /// Processor time so far; zero once it has ended.
     pub fn cpu_time(&self) -> Duration {
-        self.child.id().map_or(Duration::ZERO, cpu_time_of)
+        self.usage().total()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.child.id().map(usage_of).unwrap_or_default()
     }
 
     /// The most memory that it has had resident, in MiB; zero once it has ended.
@@ -168,10 +173,15 @@ impl Output {
 
 /// User and system time of all the threads of a process.
 pub fn cpu_time_of(pid: u32) -> Duration {
+    usage_of(pid).total()
+}
+
+pub fn usage_of(pid: u32) -> Usage {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    let ticks: u64 = after_name.skip(11).take(2).filter_map(|n| n.parse::<u64>().ok()).sum();
-    Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
+    let ticks = after_name.skip(11).filter_map(|n| n.parse::<u64>().ok());
+    let mut times = ticks.map(|ticks| ticks * 1000 / rustix::param::clock_ticks_per_second());
+    Usage { user_ms: times.next().unwrap_or(0), kernel_ms: times.next().unwrap_or(0) }
 }
 
 /// The `countdown` program that was built or installed with this one.

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use countdown_check::record::{FaultKind, Work};
-use countdown_check::{Micros, SECOND};
+use countdown_check::{Micros, Program, SECOND, Usage};
 use countdown_client::Client;
 use countdown_content::{PieceCache, Source, Unserved, Wait};
 use countdown_host::OwnThread;
@@ -34,7 +34,7 @@ use super::samples::{Sampler, samples_in};
 use super::{gaps, slowing};
 use crate::cast;
 use crate::host::disk::SlowDisk;
-use crate::host::process::{Launch, Process};
+use crate::host::process::{Launch, Process, usage_of};
 use crate::net::addresses::vacated;
 
 /// How often `countdown serve` writes its figures.
@@ -65,7 +65,7 @@ struct State {
     clones: u32,
     /// Earlier runs that clones have replaced.
     replaced: Vec<Process>,
-    spent_by_earlier_runs: Duration,
+    spent_by_earlier_runs: Usage,
     /// For each start of a process: its file of figures, and when that was.
     stats: Vec<(PathBuf, Micros)>,
 }
@@ -113,7 +113,7 @@ impl Daemon {
         state.signal(Signal::STOP);
         state.replaced.clear();
         if let Some(Run::Process(process)) = state.run.take() {
-            state.spent_by_earlier_runs += process.cpu_time();
+            state.spent_by_earlier_runs = state.spent_by_earlier_runs.plus(process.usage());
             state.replaced.push(*process);
         }
         let present = state.home_name(name);
@@ -136,7 +136,8 @@ impl Daemon {
         let run = self.state.lock().run.take();
         match run {
             Some(Run::Process(process)) => {
-                self.state.lock().spent_by_earlier_runs += process.cpu_time();
+                let spent = self.usage().plus(process.usage());
+                self.state.lock().spent_by_earlier_runs = spent;
                 process.kill().await
             }
             Some(Run::Inline(alive, task)) => {
@@ -147,10 +148,10 @@ impl Daemon {
         }
     }
 
-    pub fn cpu_time(&self) -> Duration {
+    pub fn usage(&self) -> Usage {
         let state = self.state.lock();
         match &state.run {
-            Some(Run::Process(process)) => state.spent_by_earlier_runs + process.cpu_time(),
+            Some(Run::Process(process)) => state.spent_by_earlier_runs.plus(process.usage()),
             _ => state.spent_by_earlier_runs,
         }
     }
@@ -243,25 +244,47 @@ impl Part {
         Ok(async move { output.prints(word).await }.boxed())
     }
 
-    /// Slows each serving process as the plan says, and records its processor time each second.
-    pub fn watch_servers(&'static self) {
+    /// Slows each serving process as the plan says.
+    pub fn slow_servers(&'static self) {
         for (&node, daemon) in &self.daemons {
             let is_server = |_: &_| self.layout.places[node].duty == Duty::Process;
             let Some(device) = self.layout.device_at(node).filter(is_server) else { continue };
             let (spells, end) = (&self.plan.devices[device as usize].slow, self.plan.duration);
             let stop = move |stops| if stops { daemon.pause() } else { daemon.resume() };
             self.spawn(async move { Ok(slowing::play(spells, self.clock(), end, stop).await?) });
-            self.spawn_open(async move {
-                self.clock().sleep_until(0).await;
-                for from in (0..end).step_by(SECOND as usize) {
-                    let before = daemon.cpu_time();
-                    self.clock().sleep_until(end.min(from + SECOND)).await;
-                    let cpu = daemon.cpu_time().saturating_sub(before).as_micros() as Micros;
-                    self.record.lock().work.push((device, from, Work { cpu, ..Work::default() }));
-                }
-                Ok(())
-            });
         }
+    }
+
+    /// Records the processor time of this process and of its daemons, in each second of the load.
+    pub async fn watch_processes(&self) -> Result<()> {
+        let read = || {
+            let daemons = self.daemons.iter().map(|(&node, daemon)| (Some(node), daemon.usage()));
+            Vec::from_iter(daemons.chain([(None, usage_of(std::process::id()))]))
+        };
+        self.clock().sleep_until(0).await;
+        let (mut before, end) = (read(), self.plan.duration);
+        for (second, from) in (0..end).step_by(SECOND as usize).enumerate() {
+            self.clock().sleep_until(end.min(from + SECOND)).await;
+            let (now, mut record) = (read(), self.record.lock());
+            for (&(node, total), (_, earlier)) in now.iter().zip(before) {
+                let used = total.since(earlier);
+                let program = match node.map(|node| self.layout.places[node].duty) {
+                    None => Program::Lab,
+                    Some(Duty::Grantor) => Program::Grantors,
+                    Some(Duty::Process) => Program::Peers,
+                    Some(_) => continue,
+                };
+                let seconds = record.strains.programs.entry(program).or_default();
+                seconds.resize(second + 1, Usage::default());
+                seconds[second] = seconds[second].plus(used);
+                if let Some(device) = node.and_then(|node| self.layout.device_at(node)) {
+                    let cpu = used.total().as_micros() as Micros;
+                    record.work.push((device, from, Work { cpu, ..Work::default() }));
+                }
+            }
+            before = now;
+        }
+        Ok(())
     }
 
     /// Adds the processes' figures to the record, and names those that ended by themselves.

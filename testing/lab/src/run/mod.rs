@@ -36,7 +36,7 @@ use anyhow::{Context, Result, ensure};
 use countdown_check::record::Fault;
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND, Strain};
+use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND, SetUp, Step, Strain};
 use futures::future::{try_join, try_join_all};
 use serde::de::DeserializeOwned;
 
@@ -69,7 +69,7 @@ const CLOCKS_US: i64 = 2_000_000;
 pub struct Args {
     #[command(flatten)]
     story: Story,
-    /// Where to write report.json and report.html, or on many machines this one's summary
+    /// Where to write report.json, report.html and time.md, or on many machines this one's summary
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Where to keep homes and files meanwhile; use a real disk
@@ -143,6 +143,7 @@ struct Machine<'a> {
     meeting: Option<Meeting>,
     /// The machine lost power during the load, and comes back with what its disk kept.
     rejoin: bool,
+    drawn: Step,
     parts: Vec<Process>,
     scratch: Scratch,
 }
@@ -206,7 +207,7 @@ async fn take_part(
     meeting: Option<Meeting>,
     member: Option<&Member>,
 ) -> Result<bool> {
-    let plan = args.story.plan()?;
+    let (plan, drawn) = strain::of_step(1, async { args.story.plan() }).await?;
     // It is read again after the load, but a mistake in it should not cost the run.
     args.story.outside_faults(&plan)?;
     let is_within = Micros::from(args.control_from) * SECOND < plan.duration;
@@ -225,7 +226,7 @@ async fn take_part(
     };
     let parts = Vec::new();
     let mut machine =
-        Machine { args, plan: &plan, hosts, index, agreed, meeting, rejoin, parts, scratch };
+        Machine { args, plan: &plan, hosts, index, agreed, meeting, rejoin, drawn, parts, scratch };
     let outcome = match member {
         None => machine.play(|| ()).await,
         Some(member) => tokio::select! {
@@ -316,6 +317,8 @@ impl Machine<'_> {
 
         let (mut record, casualties) = self.gather(&layout)?;
         record.strains.load = strain;
+        record.strains.set_up.insert(SetUp::DrawPlan, self.drawn);
+        record.strains.set_up.values_mut().for_each(|step| step.ended -= origin);
         let after = measure();
         let errors =
             before.iter().chain(&after).map(|it| it.error_us + it.uptime_us.abs_diff(origin));
@@ -434,11 +437,8 @@ impl Machine<'_> {
         try_join_all(self.parts.iter_mut().map(|part| part.expect(word))).await.map(drop)
     }
 
-    /// Waits for the parts to play `span`. On many machines, gives this one's strain meanwhile.
+    /// Waits for the parts to play `span`. Gives this machine's strain meanwhile.
     async fn all_done(&mut self, origin: i64, span: Range<Micros>) -> Result<Vec<Strain>> {
-        if self.agreed.is_none() {
-            return self.all_print("done").await.map(|()| Vec::new());
-        }
         let strain = strain::each_second(Clock::starting_at(origin), span);
         Ok(try_join(self.all_print("done"), strain).await?.1)
     }

@@ -282,7 +282,8 @@ impl Part {
         if !rejoin {
             self.play_events();
             self.play_latecomers();
-            self.watch_servers();
+            self.slow_servers();
+            self.spawn_open(self.watch_processes());
             self.start_gauges()?;
             self.start_agents()?;
             if self.is_first() && self.plan.versions() > 1 {
@@ -344,7 +345,7 @@ impl Part {
         let mut cpu = Cpu { clients, ..Cpu::default() };
         for (&node, daemon) in &self.daemons {
             let role = if node < self.layout.grantors { &mut cpu.grantors } else { &mut cpu.peers };
-            *role += daemon.cpu_time().as_secs_f64();
+            *role += daemon.usage().total().as_secs_f64();
         }
         cpu
     }

@@ -110,10 +110,13 @@ async fn serve(connection: Connection, files: Arc<Files>) -> io::Result<()> {
         else {
             return Err(io::ErrorKind::InvalidData.into());
         };
-        writer.push_with(&FromPeer::Served { id, units: Default::default() }, |out| {
-            let start = out.len();
-            out.resize(start + length.min(OPERATION_BYTES) as usize, 0);
-            files.get(&path)?.read_exact_at(&mut out[start..], offset)
-        })??;
+        writer.push_with(
+            &FromPeer::Served { id, units: Default::default(), waits: Default::default() },
+            |out| {
+                let start = out.len();
+                out.resize(start + length.min(OPERATION_BYTES) as usize, 0);
+                files.get(&path)?.read_exact_at(&mut out[start..], offset)
+            },
+        )??;
     }
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_check::plan::{CapIndex, DeviceIndex, PlannedRead};
 use countdown_check::record::{Answer, Read};
-use countdown_check::{Micros, Record, Versions};
+use countdown_check::{Micros, Record, Stage, Stages, Versions};
 use countdown_client::{Capability, Client, Exchange, Options};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::OPERATION_BYTES;
+use countdown_model::read::Waits;
 use countdown_model::{CapId, DeviceId, Refusal, SharePath};
 use countdown_wire::Network;
 use futures::future::join_all;
@@ -56,8 +57,11 @@ struct Log {
 struct Reply {
     tag: usize,
     peer: Option<DeviceIndex>,
+    routed: Micros,
+    connected: Micros,
     sent: Micros,
     ended: Micros,
+    waits: Waits,
     /// [`Answer::Discarded`] if bytes came.
     answer: Answer,
     cache_miss: bool,
@@ -89,6 +93,7 @@ impl Reader {
             Some(lease) => lease.id,
             None => part.id(read.cap).await,
         };
+        let has_capability = part.now();
         let capability = self.client().capability(id).tagged(tag as u64);
         let (path, length) = (&part.plan.files[read.file as usize].path, u64::from(read.length));
         // A client has no route to what is out of scope, but the peers must be seen to refuse it.
@@ -126,6 +131,8 @@ impl Reader {
         }
         let entry = &mut log.reads[tag];
         (entry.ended, entry.answer, entry.reached) = (ended, answer, reached);
+        entry.stages.extend_to(Stage::Generator, entry.sent.saturating_sub(read.at));
+        entry.stages.extend_to(Stage::Delegation, has_capability.saturating_sub(read.at));
         match answer {
             Answer::Revoked | Answer::Exhausted => {}
             Answer::Served { intact: true, .. } if wait < part.plan.give_up => {
@@ -186,6 +193,7 @@ impl Reader {
             told,
             cache_miss: false,
             answer: Answer::Unanswered,
+            stages: Stages::default(),
         });
         reads.len() - 1
     }
@@ -230,6 +238,9 @@ impl Reader {
             let reply = Reply {
                 tag: exchange.tag as usize,
                 peer: log.last_peer.get_or_insert_with(|| (exchange.peer, find())).1,
+                routed: part.clock().at(exchange.routed_at.into_std()),
+                connected: part.clock().at(exchange.connected_at.into_std()),
+                waits: exchange.waits,
                 sent: part.clock().at(exchange.sent_at.into_std()),
                 ended: part.now(),
                 answer: exchange.result.map_or_else(Answer::from, |_| Answer::Discarded),
@@ -239,6 +250,29 @@ impl Reader {
         };
         let options = Options { observer: Some(Arc::new(observer)), ..Options::default() };
         Client::with(part.link_over(self.network.clone()), options)
+    }
+}
+
+impl Reply {
+    /// Divides the rest of a read's wait into stages, by the reply that ended it.
+    fn explain(&self, read: &mut Read, first_sent: Micros) {
+        let ends = [
+            (Stage::Routes, self.routed.min(first_sent)),
+            (Stage::Dial, self.connected.min(first_sent)),
+            (Stage::Queue, first_sent),
+            (Stage::OtherPeers, self.sent),
+            (Stage::Network, self.ended),
+            (Stage::Verify, read.ended),
+        ];
+        for (stage, end) in ends {
+            read.stages.extend_to(stage, end.saturating_sub(read.scheduled));
+        }
+        let Waits { units, fetch, disk, turn } = self.waits;
+        for (stage, micros) in
+            [(Stage::Units, units), (Stage::Fetch, fetch), (Stage::Disk, disk), (Stage::Turn, turn)]
+        {
+            read.stages.shift(Stage::Network, stage, micros);
+        }
     }
 }
 
@@ -285,6 +319,8 @@ fn reconcile(mut reads: Vec<Read>, replies: &[Reply]) -> Vec<Read> {
     // How many more replies each read's own answer stands for.
     let mut claims = BTreeMap::new();
     let mut others = Vec::new();
+    let mut first_sent = vec![Micros::MAX; reads.len()];
+    replies.iter().for_each(|it| first_sent[it.tag] = first_sent[it.tag].min(it.sent));
     for reply in replies.iter().rev() {
         let read = &mut reads[reply.tag];
         read.reached = true;
@@ -294,6 +330,9 @@ fn reconcile(mut reads: Vec<Read>, replies: &[Reply]) -> Vec<Read> {
         let whole = read.answer.units().max(1);
         let left = claims.entry(reply.tag).or_insert(whole);
         if *left > 0 && reply.answer == expected && reply.ended <= read.ended {
+            if *left == whole {
+                reply.explain(read, first_sent[reply.tag]);
+            }
             *left -= 1;
             read.peer = reply.peer;
             if read.length <= OPERATION_BYTES {
@@ -327,11 +366,24 @@ mod tests {
             told: false,
             cache_miss: false,
             answer,
+            stages: Stages::default(),
         }
     }
 
     fn reply(peer: DeviceIndex, sent: Micros, ended: Micros, answer: Answer) -> Reply {
-        Reply { tag: 0, peer: Some(peer), sent, ended, answer, cache_miss: false }
+        let (routed, connected, waits) = Default::default();
+        let (tag, peer) = (0, Some(peer));
+        Reply { tag, peer, routed, connected, sent, ended, waits, answer, cache_miss: false }
+    }
+
+    #[test]
+    fn a_reads_stages_add_up_to_its_wait_whatever_its_peer_says() {
+        let waits = Waits { units: 4, fetch: 0, disk: u32::MAX, turn: 0 };
+        let last = Reply { routed: 3, connected: 5, waits, ..reply(7, 30, 49, Answer::Discarded) };
+        let replies = [reply(3, 9, 20, Answer::Overloaded), last];
+        let reads = reconcile(vec![read(10, Answer::Served { bytes: 10, intact: true })], &replies);
+        let stages = Stage::ALL.map(|stage| reads[0].stages[stage]);
+        assert_eq!(stages, [0, 0, 3, 2, 4, 21, 0, 4, 0, 15, 0, 1]);
     }
 
     #[test]

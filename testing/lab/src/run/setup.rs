@@ -1,10 +1,12 @@
 //! What a part does before the load. It learns how far the others are only by asking the group.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use countdown_check::SetUp;
 use countdown_check::plan::{Action, CapIndex, DeviceIndex};
 use countdown_client::Client;
 use countdown_model::command::Command;
@@ -18,7 +20,7 @@ use super::layout::{Duty, listening_for};
 use super::part::Part;
 use super::stock;
 use crate::cast::{eventually, in_bulk, patiently};
-use crate::host::scratch;
+use crate::host::{scratch, strain};
 use crate::net::shaped::relay;
 
 impl Part {
@@ -27,47 +29,102 @@ impl Part {
         let began = Instant::now();
         let (grantors, peers): (Vec<usize>, Vec<usize>) =
             self.daemons.keys().partition(|node| **node < self.layout.grantors);
-        for &grantor in &grantors {
-            self.cast.furnish(&self.layout.places[grantor].name, None)?;
-            self.start_relay(grantor).await?;
-            self.start_first(grantor).await?;
-        }
-        let share: Name = SHARE.parse()?;
-        // While the first part does the same, and not after it.
-        let hashed = (!peers.is_empty() && !self.is_first())
-            .then(|| spawn_blocking(|| stock::manifests(self)));
-        if self.is_first() {
-            self.cast.found(&self.admin).await?;
-            let version = spawn_blocking(|| stock::manifests(self)).await??[0].version();
-            self.admin.command(Command::Publish { share: share.clone(), version }).await?;
-        }
-        self.find_share().await?;
-        let stocked = async {
-            if let Some(hashed) = hashed {
-                hashed.await??;
+        self.step(SetUp::StartGrantors, grantors.len(), async {
+            for &grantor in &grantors {
+                self.cast.furnish(&self.layout.places[grantor].name, None)?;
+                self.start_relay(grantor).await?;
+                self.start_first(grantor).await?;
             }
-            spawn_blocking(|| stock::lay_in(self)).await?
+            Ok(())
+        })
+        .await?;
+        let share: Name = SHARE.parse()?;
+        let files = if peers.is_empty() && !self.is_first() { 0 } else { self.plan.files.len() };
+        let hashed = self.step(SetUp::HashFiles, files, async {
+            if files > 0 {
+                spawn_blocking(|| stock::manifests(self)).await??;
+            }
+            Ok(())
+        });
+        let stocked = async {
+            if self.is_first() {
+                try_join(self.cast.found(&self.admin), hashed).await?;
+                let version = stock::manifests(self)?[0].version();
+                self.admin.command(Command::Publish { share: share.clone(), version }).await?;
+            } else {
+                hashed.await?;
+            }
+            self.find_share().await?;
+            let held = peers.iter().filter_map(|peer| self.layout.device_at(*peer));
+            let shots = held.map(|it| self.plan.devices[it as usize].shots.len()).sum();
+            let written = async { spawn_blocking(|| stock::lay_in(self)).await? };
+            self.step(SetUp::WriteFiles, shots, written).await
         };
-        let devices = self.layout.nodes_of(self.id).filter_map(|node| self.layout.device_at(node));
-        try_join(stocked, in_bulk(devices.map(|device| self.enrol(device, &share)))).await?;
+        let joined = async {
+            self.step(SetUp::AwaitShare, 1, self.find_share()).await?;
+            let own = self.layout.nodes_of(self.id).filter_map(|node| self.layout.device_at(node));
+            let joins = Vec::from_iter(own.map(|device| self.enrol(device, &share)));
+            self.step(SetUp::JoinDevices, joins.len(), in_bulk(joins)).await
+        };
+        try_join(stocked, joined).await?;
         let is_relay = |node: &usize| self.layout.places[*node].duty == Duty::Relay;
         let (relays, peers): (Vec<usize>, Vec<usize>) = peers.into_iter().partition(is_relay);
         for relay in relays {
             self.open_front(relay).await?;
             self.start_first(relay).await?;
         }
-        in_bulk(peers.iter().map(|&peer| self.start_first(peer))).await?;
+        let starts = in_bulk(peers.iter().map(|&peer| self.start_first(peer)));
+        self.step(SetUp::StartPeers, peers.len(), starts).await?;
+        try_join(self.get_caps(began), self.await_mirrors(&peers)).await.map(drop)
+    }
+
+    async fn get_caps(&'static self, began: Instant) -> Result<()> {
         if !self.is_first() {
-            return self.find_caps(self.caps_used()).await;
+            let used = Vec::from_iter(self.caps_used());
+            let count = used.len();
+            return self
+                .step(SetUp::FindCapabilities, count, self.find_caps(used.into_iter()))
+                .await;
         }
         let published = began.elapsed();
-        self.make_caps().await?;
+        self.step(SetUp::MakeCapabilities, self.plan.caps.len(), self.make_caps()).await?;
         let (published, making) =
             (published.as_secs_f64(), (began.elapsed() - published).as_secs_f64());
         eprintln!(
             "published the files in {published:.1} s, and made the capabilities in {making:.1}"
         );
         Ok(())
+    }
+
+    /// A peer that is a process copies its files into its store, which would compete with the load.
+    async fn await_mirrors(&self, peers: &[usize]) -> Result<()> {
+        if self.plan.scenario.while_copying {
+            return Ok(());
+        }
+        let is_process = |peer: &&usize| self.layout.places[**peer].duty == Duty::Process;
+        let mirrors = peers.iter().filter(is_process);
+        let held = mirrors.clone().filter_map(|peer| self.layout.device_at(*peer));
+        let shots = held.map(|it| self.plan.devices[it as usize].shots.len()).sum();
+        let names = mirrors.map(|peer| self.layout.places[*peer].name.as_str());
+        let copies = in_bulk(names.map(|name| self.cast.await_copies(&self.admin, name)));
+        self.step(SetUp::CopyToMirrors, shots, copies).await?;
+        // Otherwise the files that the lab has made would be written back during the load.
+        let folder = File::open(self.cast.folder(""))?;
+        Ok(spawn_blocking(|| rustix::fs::syncfs(folder)).await??)
+    }
+
+    /// Records how long a step took, if this part had `work` to do in it.
+    async fn step<T>(
+        &self,
+        name: SetUp,
+        work: usize,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (outcome, step) = strain::of_step(work as u64, step).await?;
+        if work > 0 {
+            self.record.lock().strains.set_up.insert(name, step);
+        }
+        Ok(outcome)
     }
 
     /// After a power loss. It waits for nothing that needs a majority, which may be what is missing.

@@ -35,10 +35,10 @@ impl Liar {
             let noise: Vec<_> = (1..dice.scale(200)).map(|_| dice.any() as u8).collect();
             self.count("lies: answers to holders");
             match dice.below(16) {
-                0..5 => writer
-                    .push_with(&FromPeer::Served { id, units: Default::default() }, |frame| {
-                        io::Write::write_all(frame, &noise)
-                    })??,
+                0..5 => writer.push_with(
+                    &FromPeer::Served { id, units: Default::default(), waits: Default::default() },
+                    |frame| io::Write::write_all(frame, &noise),
+                )??,
                 5..12 => writer.push(&FromPeer::Refused { id, refusal: self.excuse() })?,
                 12 => writer.push(&FromPeer::Closing(self.excuse()))?,
                 13 => writer.push(&FromPeer::Pong {
