@@ -4,7 +4,7 @@ use countdown_check::plan::Node;
 use countdown_check::record::{Answer, Delegation, Errand, FaultKind, Office, Work};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{NEVER, Report, SECOND, Size, Strain, Summary};
+use countdown_check::{NEVER, Report, SECOND, SetUp, Size, Stage, Step, Strain, Summary};
 
 use crate::perfect::*;
 
@@ -203,4 +203,33 @@ fn a_phase_is_also_given_without_the_readers_on_starved_machines() {
         assert!(late > 0);
         assert_eq!((rest.reads, rest.late_pct), (all.reads - late, 0.0));
     }
+}
+
+#[test]
+fn merged_summaries_show_what_the_slowest_reads_waited_for_and_who_was_last() {
+    let run = Run::perfect();
+    let mut parts = run.split(MACHINES);
+    for part in &mut parts {
+        part.reads.iter_mut().for_each(|read| read.stages[Stage::Network] = 400);
+        let (ended, strain) = (-9_000_000, Strain { elapsed_ms: 1_000, ..Strain::default() });
+        part.strains.set_up.insert(SetUp::HashFiles, Step { ended, work: 1, strain });
+    }
+    for read in &mut parts[1].reads {
+        read.stages[Stage::Units] = u32::from(read.offset % 4 == 0) * 30_000;
+    }
+    let strain = Strain { elapsed_ms: 4_000, all: 100, stolen: 60, ..Strain::default() };
+    parts[1].strains.set_up.insert(SetUp::HashFiles, Step { ended: -6_000_000, work: 1, strain });
+    let summaries = parts.iter().map(|part| Summary::reduce(&run.plan, part, &[]).unwrap());
+    let summaries = summaries.map(|it| Summary::decode(&it.encode()).unwrap());
+    let report = Report::new(&run.plan, &Vec::from_iter(summaries), &[]).unwrap();
+
+    let [hashing, load] = &report.figures.time[..] else { panic!("{}", report.time_tables()) };
+    let (finished, last) = (hashing.finished.unwrap(), &hashing.last[0]);
+    assert_eq!((finished.half_s, finished.all_s), (1.0, 4.0));
+    assert_eq!((last.machine, last.work_over_mean, last.used.stolen_pct), (1, 1.0, 60.0));
+    let reads = load.reads.as_ref().unwrap();
+    let micros = |ms: f64| (ms * 1e3).round();
+    assert_eq!([Stage::Network, Stage::Units].map(|it| micros(reads.typical[&it])), [400.0, 0.0]);
+    assert_eq!(micros(reads.slowest_1_pct[&Stage::Units]), 30_000.0);
+    assert!(!report.time_tables().contains("NaN"));
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use countdown_content::Library;
+use countdown_content::{Library, OBJECTS, object_path};
 use countdown_model::command::Command;
 use countdown_model::group::Endpoint;
 use countdown_model::query::{Answer, Query};
@@ -114,7 +114,9 @@ async fn measure(args: &Args) -> Result<()> {
         if args.cold && args.bulk > 0 { files(COLD, COLD_FILES)? } else { paths.clone() };
     let (library, share) = (Library::open(home.library_dir())?, SHARE.parse()?);
     let version = Sharing::new(&library).share(&share, &folder, |_| {})?.version;
-    library.bind(&share, version.root, bed.publish(version, &servers).await?)?;
+    let share_id = bed.publish(version, &servers).await?;
+    library.bind(&share, version.root, share_id)?;
+    let objects = Library::store_in(home.path(), &share).join(OBJECTS);
     let holders = bed.admit("holder", CONNECTIONS + usize::from(args.bulk)).await?;
     let each = issue(holders.clone(), PLENTY, 1);
     let caps = issued(&bed.admin, Command::Grant { share, issue: each, for_mirror: false }).await?;
@@ -125,7 +127,7 @@ async fn measure(args: &Args) -> Result<()> {
             let paths = if index < CONNECTIONS { &paths } else { &bulk_paths };
             let connection = Tls::new(&bed.cast.identity(holder.as_str())).dial(&endpoint).await?;
             let cold =
-                (args.cold && (args.bulk == 0 || index >= CONNECTIONS)).then(|| folder.clone());
+                (args.cold && (args.bulk == 0 || index >= CONNECTIONS)).then(|| objects.clone());
             Ok(Reader::new(connection, cap, version.root, paths.clone(), cold))
         }))
         .await?;
@@ -137,7 +139,12 @@ async fn measure(args: &Args) -> Result<()> {
         rustix::fs::syncfs(std::fs::File::open(&folder)?)?;
     }
     if args.cold {
-        eviction::evict_all(&folder.join(COLD))?;
+        let catalog = library.catalog(share_id, version.root)?;
+        for path in if args.bulk > 0 { &bulk_paths } else { &paths }.iter() {
+            let entry =
+                catalog.kind_of(path)?.and_then(|it| it.file()).context("a file is gone")?;
+            eviction::evict_all(&objects.join(object_path(entry.hash).as_str()))?;
+        }
         eviction::evict_all(&home.library_dir())?;
     }
     let (span, pid) = (Span::after_warm_up(&args.common), server.pid().context("the peer ended")?);

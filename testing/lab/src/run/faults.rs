@@ -222,7 +222,7 @@ impl Part {
             FaultKind::SlowDisk { write } => {
                 daemon.disk.get().inspect(|disk| disk.impose(Duration::from_micros(write)));
             }
-            FaultKind::Corrupt { percent } => self.flip_bits(node, percent).await?,
+            FaultKind::Corrupt { percent } => self.set_damage(node, percent, true).await?,
             FaultKind::Clone => {
                 let crashes = daemon.turn.lock().await;
                 let (original, copy) = daemon.make_way(&self.layout.places[node].name);
@@ -260,7 +260,7 @@ impl Part {
             FaultKind::SlowDisk { write } => {
                 daemon.disk.get().inspect(|disk| disk.lift(Duration::from_micros(write)));
             }
-            FaultKind::Corrupt { percent } => self.flip_bits(node, percent).await?,
+            FaultKind::Corrupt { percent } => self.set_damage(node, percent, false).await?,
             FaultKind::Clone => daemon.wake_replaced(),
             _ => daemon.resume(),
         }
@@ -272,9 +272,9 @@ impl Part {
         self.map.alters.get(&node).inspect(|alters| alters.store(lying, Relaxed));
     }
 
-    async fn flip_bits(&'static self, node: usize, percent: f64) -> Result<()> {
+    async fn set_damage(&'static self, node: usize, percent: f64, is_damaged: bool) -> Result<()> {
         let device = self.layout.device_at(node).expect("only peers hold files");
-        spawn_blocking(move || stock::flip_bits(self, device, percent)).await?
+        spawn_blocking(move || stock::set_damage(self, device, percent, is_damaged)).await?
     }
 
     /// What a crash does to a dead process's storage.

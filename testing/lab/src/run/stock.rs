@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use anyhow::{Result, ensure};
 use countdown_check::Plan;
 use countdown_check::plan::{DeviceIndex, ShotIndex};
 use countdown_check::record::FaultKind;
-use countdown_content::{FileEntry, Library, Manifest, Partial, Source};
+use countdown_content::{FileEntry, Library, Manifest, OBJECTS, Partial, Source, object_path};
 use countdown_model::Scope;
 use countdown_wire::Home;
 use rayon::prelude::*;
@@ -100,20 +101,31 @@ pub fn fill_library(part: &Part, device: DeviceIndex, home: &Home) -> Result<Lib
     Ok(library)
 }
 
-/// Flips the bits that the plan damages, so a second call repairs them. Like rot, it leaves the
-/// files' modification times alone.
-pub fn flip_bits(part: &Part, device: DeviceIndex, percent: f64) -> Result<()> {
-    let shots = part.plan.devices[device as usize].shots.iter();
-    for index in shots.flat_map(|shot| part.plan.shots[*shot as usize].files.clone()) {
-        let path = own_folder(part, device).join(part.plan.files[index as usize].path.as_str());
-        let file = File::options().read(true).write(true).open(path)?;
-        let modified = file.metadata()?.modified()?;
-        for (offset, mask) in part.plan.damage(device, index, percent) {
-            let mut byte = [0];
-            file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[byte[0] ^ mask], offset)?;
+/// Damages the bits that the plan says, or puts them right, in the device's own folder and in its
+/// store. Like rot, it leaves the files' modification times alone.
+pub fn set_damage(part: &Part, device: DeviceIndex, percent: f64, is_damaged: bool) -> Result<()> {
+    let (plan, place) = (&part.plan, part.layout.device(device));
+    let home = part.cast.home(&part.daemons[&place].home_name(&part.layout.places[place].name));
+    let objects = Library::store_in(home.path(), &SHARE.parse()?).join(OBJECTS);
+    let shots = plan.devices[device as usize].shots.iter();
+    let files = shots.flat_map(|shot| plan.shots[*shot as usize].files.clone());
+    let files = Vec::from_iter(files.map(|file| (file, 1)));
+    for (&(index, version), hash) in files.iter().zip(shelf::hashes(plan, &files, None)?) {
+        let own = own_folder(part, device).join(plan.files[index as usize].path.as_str());
+        for path in [own, objects.join(object_path(hash).as_str())] {
+            let file = match File::options().write(true).open(path) {
+                // A peer inside the lab has no store, and a mirror deletes what it finds damaged.
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                opened => opened?,
+            };
+            let modified = file.metadata()?.modified()?;
+            for (offset, mask) in plan.damage(device, index, percent) {
+                let mut byte = [0];
+                plan.fill(index, version, offset, &mut byte);
+                file.write_all_at(&[if is_damaged { byte[0] ^ mask } else { byte[0] }], offset)?;
+            }
+            file.set_modified(modified)?;
         }
-        file.set_modified(modified)?;
     }
     Ok(())
 }

@@ -13,12 +13,12 @@ use crate::bench::Span;
 /// A peer reads whole leaves of this size around a range that it has not checked before.
 const LEAF_BYTES: u64 = 16 << 10;
 
-/// Drops the cached pages of every file in and below `folder`. They must be synced.
-pub fn evict_all(folder: &Path) -> Result<()> {
-    fs::read_dir(folder)?.try_for_each(|entry| match entry?.path() {
-        path if path.is_dir() => evict_all(&path),
-        path => Ok(fadvise(File::open(path)?, 0, None, Advice::DontNeed)?),
-    })
+/// Drops the cached pages of a file, or of all below a folder. They must be synced.
+pub fn evict_all(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| evict_all(&entry?.path()));
+    }
+    Ok(fadvise(File::open(path)?, 0, None, Advice::DontNeed)?)
 }
 
 /// Drops the pages that a read of this range brought in.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use countdown_content::{FileEntry, verify_read};
+use countdown_content::{FileEntry, object_path, verify_read};
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::{CapId, Hash, Refusal, SharePath};
@@ -93,7 +93,7 @@ pub struct Reader {
     cap: CapId,
     root: Hash,
     paths: Arc<[SharePath]>,
-    /// The shared folder, if each range is to leave the page cache once it has been read.
+    /// The peer's objects, if each range is to leave the page cache once it has been read.
     cold: Option<PathBuf>,
     /// As a client does, it asks for the proof of a file's hash only until it has checked one.
     entries: Vec<Option<FileEntry>>,
@@ -240,7 +240,11 @@ impl Reader {
         ensure!(verified.bytes.len() == length as usize, "a read came back short");
         *entry = Some(verified.entry);
         if let Some(folder) = &self.cold {
-            eviction::evict(&folder.join(path.as_str()), offset, length)?;
+            eviction::evict(
+                &folder.join(object_path(verified.entry.hash).as_str()),
+                offset,
+                length,
+            )?;
         }
         self.served += 1;
         let now = Instant::now();
