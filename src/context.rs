@@ -71,6 +71,12 @@ impl Context {
         Ok(Library::open(self.home.library_dir())?)
     }
 
+    /// The same device and output, for `countdown-publisher`.
+    pub fn publishing(&self) -> countdown_publisher::Context {
+        let out = if self.out.json { &Output { json: true } } else { &Output { json: false } };
+        countdown_publisher::Context { home: self.home.clone(), out }
+    }
+
     /// The capability with this id or prefix, set to wait for a slow peer rather than pay twice.
     pub async fn capability(&self, id: &str) -> Result<Capability> {
         let client = self.client()?;

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+pub use countdown_model::words::shown;
 use countdown_model::{FrameKind, Frames, Name, Refusal, Scope, SharePath, escape, limits};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -262,11 +263,6 @@ pub fn read_text(file: &Path) -> Result<String, Refusal> {
         return Err(bad_file(file, format_args!("is too long: the limit is {MAX_TEXT_MIB} MiB")));
     }
     Ok(text.map_err(unreadable)?.trim_start_matches('\u{feff}').to_owned())
-}
-
-/// A local path, safe to print.
-pub fn shown(path: &Path) -> String {
-    escape(&path.to_string_lossy()).into_owned()
 }
 
 /// A file with one item on each line.

@@ -17,7 +17,6 @@ mod sequences;
 mod signals;
 mod stragglers;
 mod threads;
-mod watcher;
 
 use std::io::{self, IsTerminal};
 use std::net::IpAddr;

@@ -4,9 +4,10 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
+pub use countdown_model::words::{counted, number};
 use countdown_model::writing::Rights;
 use countdown_model::{Outcome, Refusal};
-use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
+use indicatif::{HumanBytes, ProgressBar, ProgressDrawTarget, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
 
@@ -194,21 +195,6 @@ pub fn link(label: Option<&str>) -> String {
         None => String::new(),
         Some("") => ", link".into(),
         Some(label) => format!(", link `{}`", countdown_model::escape(label)),
-    }
-}
-
-/// `48,000`.
-pub fn number(count: u64) -> String {
-    HumanCount(count).to_string()
-}
-
-/// `1 file`, `48,000 files`.
-pub fn counted(count: u64, noun: &str) -> String {
-    match (count, noun.strip_suffix("ty")) {
-        (1, _) => format!("1 {noun}"),
-        _ if noun == "leaf" => format!("{} leaves", number(count)),
-        (_, Some(stem)) => format!("{} {stem}ties", number(count)),
-        (_, None) => format!("{} {noun}s", number(count)),
     }
 }
 

@@ -16,7 +16,6 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::mirror;
 use crate::cluster::{Cluster, Shape};
 use crate::context::Context;
 use crate::daemon::stop_signal;
@@ -162,7 +161,7 @@ async fn publish(admin: &Context, owner: &Client, name: &Name, reel: &Path) -> R
         version.root,
         Scope::everything(),
     )?;
-    mirror::wait(owner, name, &all, admin.out).await
+    countdown_publisher::wait_for_mirrors(owner, name, &all, admin.publishing().out).await
 }
 
 /// Reads random ranges, and returns when each served one was sent and answered. The client's own

@@ -16,7 +16,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::scope::Contents;
+use super::scope::{Compare, Contents};
 use super::served;
 use super::served::{resolved, way_from};
 use crate::context::Context;

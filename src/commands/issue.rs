@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::passes::count_for;
-use super::scope::{self, Contents};
+use super::scope::{self, Compare, Contents};
 use super::version::VersionName;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, count, small_count};
@@ -154,8 +154,13 @@ impl Grant {
         };
         let may_be_in_parts = asked.scope.is_none() && !self.follow && self.may_repeat(&granted);
         if may_be_in_parts
-            && let Some((root, parts)) =
-                scope::held_in_parts(context, &client, &self.share, root).await
+            && let Some((root, parts)) = countdown_publisher::held_in_parts(
+                &context.publishing(),
+                &client,
+                &self.share,
+                root,
+            )
+            .await
         {
             context.out.note(
                 "no one peer holds it all, so this names the mirrors' paths, which have every file",

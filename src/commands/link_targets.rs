@@ -3,7 +3,7 @@
 use countdown_model::{Frames, Refusal, Scope, SharePath};
 use futures::future::try_join_all;
 
-use super::scope::{Contents, followed};
+use super::scope::{Compare, Contents, followed};
 use crate::input::Selection;
 use crate::sequences::as_frame;
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_mirror::{
-    Awaited, Replicator, Wanted, describe_other_groups, nudge, require_second_copies, unreached,
-    verify_former_copy, wait_for_copies, wait_for_files,
+    Replicator, Wanted, describe_other_groups, nudge, require_second_copies, unreached,
+    verify_former_copy, wait_for_copies,
 };
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
@@ -19,6 +19,7 @@ use countdown_model::mirror::{Appointment, Claim, CopyState, UNNUMBERED};
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::Held;
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
+use countdown_publisher::{hashing, left_to_copy, prompt_mirrors};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
@@ -27,7 +28,6 @@ use serde_json::json;
 
 use super::inspect::brief;
 use super::revoke::describe;
-use super::share::hashing;
 use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, shown};
@@ -111,22 +111,6 @@ impl MirrorCommand {
     }
 }
 
-/// Returns when the mirrors hold the `awaited` files, and shows what is left meanwhile. Fails if one
-/// has no mirror, since the caller may delete its own copy next.
-pub async fn wait(client: &Client, share: &Name, awaited: &Awaited, out: Output) -> Result<()> {
-    let waiting = out.waiting("copying");
-    Ok(wait_for_files(client, share, awaited, |it| waiting.set_message(left_to_copy(it))).await?)
-}
-
-fn left_to_copy(mirrors: &[Appointment]) -> String {
-    let missing = mirrors.iter().filter_map(|mirror| mirror.current_report()?.missing);
-    let peers = counted(mirrors.len() as u64, "mirror");
-    match missing.map(|it| it.bytes).reduce(u64::saturating_add) {
-        Some(bytes) => format!("to {peers}, {} to go", HumanBytes(bytes)),
-        None => format!("to {peers}"),
-    }
-}
-
 /// Those of `mirrors` that a command waits for. It passes over, with a note, each that keeps a copy only
 /// because it has published, and does not answer. That one will do its `task` later.
 pub async fn worth_awaiting(
@@ -143,17 +127,6 @@ pub async fn worth_awaiting(
         None
     };
     join_all(mirrors.iter().map(judge)).await.into_iter().flatten().collect()
-}
-
-/// Asks the chosen mirrors that are behind to start now. Each would soon notice by itself, so no
-/// failure here is an error.
-pub async fn prompt(client: &Client, share: &Name, chosen: impl Fn(&Name) -> bool, out: Output) {
-    let mut mirrors = client.mirrors(share.clone()).await.unwrap_or_default();
-    mirrors.retain(|mirror| chosen(&mirror.peer) && !mirror.is_complete());
-    let nudges = join_all(mirrors.iter().map(|mirror| nudge(client, mirror))).await;
-    for (mirror, _) in mirrors.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
-        out.note(format_args!("{} {}", mirror.peer, unreached(mirror.endpoint.as_ref(), "copy")));
-    }
 }
 
 async fn add(
@@ -236,7 +209,7 @@ async fn appoint(
         let progress = |it: &[Appointment]| waiting.set_message(left_to_copy(it));
         wait_for_copies(client, share, Wanted::Peers(peers), progress).await?;
     } else {
-        prompt(client, share, |peer| peers.contains(peer), context.out).await;
+        prompt_mirrors(client, share, |peer| peers.contains(peer), context.publishing().out).await;
     }
     Ok(())
 }

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use countdown_mirror::{LastPublished, is_a_mirrors_own};
 use countdown_model::{Name, Refusal, Scope};
+use countdown_publisher::{PublishingTurn, settle_deliveries};
 use countdown_publishing::Sharing;
 use serde_json::json;
 
 use super::inspect::brief;
 use super::scope::not_an_owner;
-use super::share::{PublishingTurn, settle_deliveries};
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::reach;
@@ -57,7 +57,7 @@ impl Receive {
             None => scope,
         };
         countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
-        settle_deliveries(context, &client, (name, &folder), false).await?;
+        settle_deliveries(&context.publishing(), &client, (name, &folder), false).await?;
         drop(turn);
         if before.is_some_and(|it| it == all && scope != all) {
             context

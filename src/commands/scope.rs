@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use countdown_client::{Capability, Client, Inventory, Listed};
-use countdown_content::{Catalog, Kind, Link, Measure};
-use countdown_model::query::ShareView;
-use countdown_model::upkeep::Check;
+use countdown_content::{Kind, Link, Measure};
 use countdown_model::{FrameKind, Frames, Hash, Name, Refusal, Scope, SharePath, escape};
-use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use countdown_publisher::entries_of;
+pub use countdown_publisher::{Contents, not_an_owner};
+use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::passes::pass_of_link;
 use crate::context::Context;
@@ -19,14 +19,6 @@ const LISTINGS_AT_ONCE: usize = 8;
 
 /// Some entries of each of some folders.
 type Named = BTreeMap<SharePath, Vec<(SharePath, Kind)>>;
-
-/// Where to look names up.
-pub enum Contents {
-    /// This device has the version's catalog.
-    Local(Catalog),
-    /// Peers list it, at a unit a page. A name that does not exist costs nothing.
-    Listed(Capability),
-}
 
 /// For an owner of `share`: refuses paths that are ambiguous or match nothing in the version `root`,
 /// or else in the newest. Returns the scope that they stand for.
@@ -41,7 +33,7 @@ pub async fn check(
         return Ok(None);
     }
     as_owner(context, client, share, root, asked, async |contents| {
-        contents.check(asked, context.out).await
+        checked(contents, asked, context.out).await
     })
     .await
 }
@@ -63,40 +55,6 @@ pub async fn check_grant(
     .await
 }
 
-/// The paths of the share's mirrors, if they are all that there is in the version `root`, or else in
-/// the newest, which is then named. Only its manifest can tell: the ledger sees no names, and a
-/// listing of those paths shows nothing beside them.
-pub async fn held_in_parts(
-    context: &Context,
-    client: &Client,
-    name: &Name,
-    root: Option<Hash>,
-) -> Option<(Hash, Scope)> {
-    let (share, mirrors) =
-        tokio::try_join!(client.share(name.clone()), client.mirrors(name.clone())).ok()?;
-    let version = match root {
-        None => Some(share.newest).filter(|_| share.unconfirmed.is_none())?,
-        Some(root) => {
-            let kept = client.kept_versions(name.clone()).await.ok()?;
-            kept.iter().find(|it| it.root == root)?.view?.version
-        }
-    };
-    let parts = || mirrors.iter().map(|it| &it.scope).filter(|it| **it != Scope::everything());
-    let paths = parts().flat_map(Scope::paths).cloned().collect();
-    let all = Scope::new(paths, parts().flat_map(Scope::frames).cloned().collect()).ok()?;
-    let root = version.root;
-    let is_all = match context.library().ok()?.catalog(share.id, root) {
-        Ok(catalog) => catalog.is_within(&all).ok()?,
-        Err(_) => {
-            let check = || Check::Within { root, scope: all.clone() };
-            let asked =
-                mirrors.iter().map(|it| client.check_copy(it.endpoint.as_ref(), name, check()));
-            FuturesUnordered::from_iter(asked).any(async |it| matches!(it, Ok(Some(_)))).await
-        }
-    };
-    Some((root, all.stated_as(FrameKind::Folders).ok()?)).filter(|_| is_all)
-}
-
 /// For an owner: runs `work` on the version `root`, or else on the newest.
 pub async fn as_owner<T>(
     context: &Context,
@@ -106,56 +64,43 @@ pub async fn as_owner<T>(
     asked: &Selection,
     work: impl AsyncFnOnce(&Contents) -> Result<T, Refusal>,
 ) -> Result<T> {
-    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-    if !share.owners.contains(&myself.name) {
-        bail!(not_an_owner(name));
-    }
-    let root = root.unwrap_or(share.newest.root);
-    with_contents(context, client, &share, root, asked.scope.as_slice(), work).await
+    let parts = asked.scope.as_slice();
+    countdown_publisher::as_owner(&context.publishing(), client, name, root, parts, work).await
 }
 
-/// For owners and administrators. A device that has no copy of the version lists it, under a capability
-/// that lasts as long as `work`. If peers do not hold all of it, that has the first of `parts` that they hold.
-pub async fn with_contents<T>(
-    context: &Context,
-    client: &Client,
-    share: &ShareView,
-    root: Hash,
-    parts: &[Scope],
-    work: impl AsyncFnOnce(&Contents) -> Result<T, Refusal>,
-) -> Result<T> {
-    if let Ok(catalog) = context.library()?.catalog(share.id, root) {
-        return Ok(work(&Contents::Local(catalog)).await?);
-    }
-    let _listing = context.out.waiting("listing");
-    let grant = |scope| client.grant_lookup(share.name.clone(), root, scope);
-    let look = async {
-        let mut issued = grant(None).await;
-        for part in parts {
-            if matches!(issued, Err(Refusal::Unheld(_))) {
-                issued = grant(Some(part.clone())).await;
-            }
-        }
-        let cap = issued?;
-        let result = work(&Contents::Listed(client.capability(cap))).await;
-        match client.revoke(cap).await {
-            Ok(_) => Ok(result),
-            Err(refusal) => Err(result.err().unwrap_or(refusal)),
-        }
-    };
-    Ok(Client::provisionally(look).await??)
-}
-
-pub fn not_an_owner(share: &Name) -> Refusal {
-    Refusal::Denied(format!(
-        "the share `{share}` belongs to other devices; `countdown owners {share}` lists them"
-    ))
-}
-
-impl Contents {
+/// What the commands ask of a version about the paths that a user has typed.
+pub trait Compare {
     /// The scope that `asked` stands for. It looks up only what could be read in two ways.
-    pub async fn resolve(&self, asked: &Selection) -> Result<Option<Scope>, Refusal> {
-        let matches = async |item: &Scope| Ok(self.first_unmatched(item).await?.is_none());
+    async fn resolve(&self, asked: &Selection) -> Result<Option<Scope>, Refusal>;
+
+    /// Whether `item` matches anything.
+    async fn has(&self, item: &Scope) -> Result<bool, Refusal>;
+
+    /// How much `scope` covers, and what one pass over it costs a holder of just that.
+    async fn measure(&self, scope: &Scope) -> Result<Measure, Refusal>;
+
+    /// Like [`Self::measure`], for a grant. A pass costs more if that `is_link`.
+    async fn measure_pass(&self, scope: &Option<Scope>, is_link: bool) -> Result<Measure, Refusal>;
+
+    /// The symbolic links that `scope` shows.
+    async fn links(&self, scope: &Scope) -> Result<Vec<(SharePath, Link)>, Refusal>;
+
+    /// Like [`checked`], and notes the links that lead outside the paths.
+    async fn check_grant(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal>;
+
+    /// Looks at the sequences that were typed with no slash, and are `in_doubt`. One that names folders, but
+    /// no file and no link to one, gets the slash. All others are files.
+    async fn with_kinds(
+        &self,
+        scope: Scope,
+        in_doubt: impl Fn(&Frames) -> bool,
+        out: Output,
+    ) -> Result<Scope, Refusal>;
+}
+
+impl Compare for Contents {
+    async fn resolve(&self, asked: &Selection) -> Result<Option<Scope>, Refusal> {
+        let matches = async |item: &Scope| Ok(first_unmatched(self, item).await?.is_none());
         asked.require_unambiguous(matches).await?;
         let has_pattern =
             |scope: &&Scope| scope.paths().iter().any(|it| Frames::whole_sequence(it).is_some());
@@ -171,14 +116,12 @@ impl Contents {
         asked.with_whole_sequences(&held, exists).await
     }
 
-    /// Whether `item` matches anything.
-    pub async fn has(&self, item: &Scope) -> Result<bool, Refusal> {
+    async fn has(&self, item: &Scope) -> Result<bool, Refusal> {
         let resolved = self.resolve(&Selection::of(item.clone())).await?;
-        Ok(self.first_unmatched(resolved.as_ref().unwrap_or(item)).await?.is_none())
+        Ok(first_unmatched(self, resolved.as_ref().unwrap_or(item)).await?.is_none())
     }
 
-    /// How much `scope` covers, and what one pass over it costs a holder of just that.
-    pub async fn measure(&self, scope: &Scope) -> Result<Measure, Refusal> {
+    async fn measure(&self, scope: &Scope) -> Result<Measure, Refusal> {
         match self {
             Self::Local(catalog) => Ok(catalog.measure(scope)?),
             Self::Listed(capability) => {
@@ -187,39 +130,17 @@ impl Contents {
         }
     }
 
-    /// Like [`Self::measure`], for a grant. A pass costs more if that `is_link`.
-    pub async fn measure_pass(
-        &self,
-        scope: &Option<Scope>,
-        is_link: bool,
-    ) -> Result<Measure, Refusal> {
+    async fn measure_pass(&self, scope: &Option<Scope>, is_link: bool) -> Result<Measure, Refusal> {
         let scope = scope.clone().unwrap_or_else(Scope::everything);
         let mut measure = self.measure(&scope).await?;
         if is_link {
-            let entries = self.entries_within(&scope).await?;
+            let entries = entries_within(self, &scope).await?;
             measure.reads = pass_of_link(&entries, measure.reads - measure.blocks)?;
         }
         Ok(measure)
     }
 
-    /// At least all that `scope` shows.
-    pub async fn entries(&self, scope: &Scope) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
-        Ok(match self {
-            Self::Local(catalog) => catalog.entries(scope)?,
-            Self::Listed(capability) => entries_of(capability.walk(None).await?),
-        })
-    }
-
-    /// All that `scope` covers, and maybe the folders above it.
-    async fn entries_within(&self, scope: &Scope) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
-        match self {
-            Self::Local(_) => self.entries(scope).await,
-            Self::Listed(capability) => capability.walk(Some(scope)).await.map(entries_of),
-        }
-    }
-
-    /// The symbolic links that `scope` shows.
-    pub async fn links(&self, scope: &Scope) -> Result<Vec<(SharePath, Link)>, Refusal> {
+    async fn links(&self, scope: &Scope) -> Result<Vec<(SharePath, Link)>, Refusal> {
         let link = |(path, kind)| if let Kind::Link(it) = kind { Some((path, it)) } else { None };
         Ok(match self {
             Self::Local(catalog) => catalog.entries(scope)?.into_iter().filter_map(link).collect(),
@@ -227,13 +148,8 @@ impl Contents {
         })
     }
 
-    /// Like [`Self::check`], and notes the links that lead outside the paths.
-    pub async fn check_grant(
-        &self,
-        asked: &Selection,
-        out: Output,
-    ) -> Result<Option<Scope>, Refusal> {
-        let Some(scope) = self.check(asked, out).await? else { return Ok(None) };
+    async fn check_grant(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal> {
+        let Some(scope) = checked(self, asked, out).await? else { return Ok(None) };
         let scope = self.with_kinds(scope, |_| true, out).await?;
         // It is only a note, so it is no reason to refuse.
         let links = self.links(&scope).await.unwrap_or_default();
@@ -254,9 +170,7 @@ impl Contents {
         Ok(Some(scope))
     }
 
-    /// Looks at the sequences that were typed with no slash, and are `in_doubt`. One that names folders, but
-    /// no file and no link to one, gets the slash. All others are files.
-    pub async fn with_kinds(
+    async fn with_kinds(
         &self,
         scope: Scope,
         in_doubt: impl Fn(&Frames) -> bool,
@@ -267,10 +181,10 @@ impl Contents {
         let Ok(sought) = Scope::new(Vec::new(), sought.cloned().collect()) else {
             return Ok(scope);
         };
-        let (named, mut folders) = (self.named_by(&sought).await?, BTreeSet::new());
+        let (named, mut folders) = (named_by(self, &sought).await?, BTreeSet::new());
         for sequence in sought.apart() {
             let beside = named.get(&sequence.frames()[0].folder).into_iter().flatten();
-            if self.are_only_folders(beside.filter(|it| sequence.covers(&it.0)), out).await? {
+            if are_only_folders(self, beside.filter(|it| sequence.covers(&it.0)), out).await? {
                 folders.extend(sequence.frames().iter().cloned());
             }
         }
@@ -278,93 +192,103 @@ impl Contents {
         let frames = scope.frames().iter().map(|it| it.stated_as(kind(it)));
         Scope::new(scope.paths().to_vec(), frames.collect())
     }
+}
 
-    /// It notes the folders that lie among files.
-    async fn are_only_folders(
-        &self,
-        mut named: impl Iterator<Item = &(SharePath, Kind)> + Clone,
-        out: Output,
-    ) -> Result<bool, Refusal> {
-        let Some((first, _)) = named.clone().find(|it| matches!(it.1, Kind::Folder(_))) else {
-            return Ok(false);
-        };
-        let links = named.clone().filter(|it| matches!(it.1, Kind::Link(_))).map(|it| &it.0);
-        let has_file = named.any(|it| matches!(it.1, Kind::File(_)))
-            || any_leads_to_a_file(self, links).await?;
-        if has_file {
-            out.note(format!("left out the folders that are named like frames, such as `{first}`"));
-        }
-        Ok(!has_file)
+/// All that `scope` covers, and maybe the folders above it.
+async fn entries_within(
+    contents: &Contents,
+    scope: &Scope,
+) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
+    match contents {
+        Contents::Local(_) => contents.entries(scope).await,
+        Contents::Listed(capability) => capability.walk(Some(scope)).await.map(entries_of),
     }
+}
 
-    /// What has the names of the `frames`, by folder. Peers list nothing below those folders.
-    async fn named_by(&self, frames: &Scope) -> Result<Named, Refusal> {
-        let mut named =
-            Named::from_iter(frames.frames().iter().map(|it| (it.folder.clone(), vec![])));
-        let entries = match self {
-            Self::Local(catalog) => Vec::from_iter(catalog.entries(frames)?),
-            Self::Listed(capability) => {
-                let listings = named.keys().map(|folder| entries_in(capability, folder));
-                stream::iter(listings).buffered(LISTINGS_AT_ONCE).try_concat().await?
-            }
-        };
-        for (path, kind) in entries.into_iter().filter(|it| frames.covers(&it.0)) {
-            if let Some(beside) = path.parent().and_then(|folder| named.get_mut(&folder)) {
-                beside.push((path, kind));
-            }
-        }
-        Ok(named)
+/// It notes the folders that lie among files.
+async fn are_only_folders(
+    contents: &Contents,
+    mut named: impl Iterator<Item = &(SharePath, Kind)> + Clone,
+    out: Output,
+) -> Result<bool, Refusal> {
+    let Some((first, _)) = named.clone().find(|it| matches!(it.1, Kind::Folder(_))) else {
+        return Ok(false);
+    };
+    let links = named.clone().filter(|it| matches!(it.1, Kind::Link(_))).map(|it| &it.0);
+    let has_file = named.any(|it| matches!(it.1, Kind::File(_)))
+        || any_leads_to_a_file(contents, links).await?;
+    if has_file {
+        out.note(format!("left out the folders that are named like frames, such as `{first}`"));
     }
+    Ok(!has_file)
+}
 
-    /// Like [`Self::resolve`], but refuses what matches nothing, and notes listed frames that are missing.
-    async fn check(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal> {
-        let Some(scope) = self.resolve(asked).await? else { return Ok(None) };
-        if let Some(item) = self.first_unmatched(&scope).await? {
-            let why = format!("`{item}` matches nothing in the share; check its spelling");
-            return Err(Refusal::NoSuchName(why));
+/// What has the names of the `frames`, by folder. Peers list nothing below those folders.
+async fn named_by(contents: &Contents, frames: &Scope) -> Result<Named, Refusal> {
+    let mut named = Named::from_iter(frames.frames().iter().map(|it| (it.folder.clone(), vec![])));
+    let entries = match contents {
+        Contents::Local(catalog) => Vec::from_iter(catalog.entries(frames)?),
+        Contents::Listed(capability) => {
+            let listings = named.keys().map(|folder| entries_in(capability, folder));
+            stream::iter(listings).buffered(LISTINGS_AT_ONCE).try_concat().await?
         }
-        if let Some(frames) = asked.scope.as_ref().and_then(only_frames) {
-            let (named, found) = (frames.frame_count(), self.measure(&frames).await?.files);
-            if found < named {
-                out.note(format!(
-                    "only {} of the {} exist",
-                    number(found),
-                    counted(named, "frame")
-                ));
-            }
+    };
+    for (path, kind) in entries.into_iter().filter(|it| frames.covers(&it.0)) {
+        if let Some(beside) = path.parent().and_then(|folder| named.get_mut(&folder)) {
+            beside.push((path, kind));
         }
-        Ok(Some(scope))
     }
+    Ok(named)
+}
 
-    async fn first_unmatched(&self, scope: &Scope) -> Result<Option<String>, Refusal> {
-        let capability = match self {
-            Self::Local(catalog) => return Ok(catalog.first_unmatched(scope)?),
-            Self::Listed(capability) => capability,
-        };
-        let looked_up = async {
-            for path in scope.paths() {
-                match capability.stat(path).await {
-                    // A scope holds a link, and never what that leads to.
-                    Err(Refusal::IsLink(_)) => return Err(Refusal::NoSuchPath(path.clone())),
-                    found => found?,
-                };
-            }
-            if let Some(frames) = only_frames(scope) {
-                match capability.walk(Some(&frames)).await {
-                    Err(Refusal::IsLink(link)) => {
-                        let mut folders = frames.frames().iter().map(|range| &range.folder);
-                        let behind = folders.find(|folder| folder.is_within(&link));
-                        return Err(Refusal::NoSuchPath(behind.unwrap_or(&link).clone()));
-                    }
-                    found => found?,
-                };
-            }
-            Ok(())
-        };
-        match looked_up.await {
-            Err(Refusal::NoSuchPath(path)) => Ok(Some(path.to_string())),
-            other => other.map(|()| None),
+/// Like [`Compare::resolve`], but refuses what matches nothing, and notes listed frames that are missing.
+async fn checked(
+    contents: &Contents,
+    asked: &Selection,
+    out: Output,
+) -> Result<Option<Scope>, Refusal> {
+    let Some(scope) = contents.resolve(asked).await? else { return Ok(None) };
+    if let Some(item) = first_unmatched(contents, &scope).await? {
+        let why = format!("`{item}` matches nothing in the share; check its spelling");
+        return Err(Refusal::NoSuchName(why));
+    }
+    if let Some(frames) = asked.scope.as_ref().and_then(only_frames) {
+        let (named, found) = (frames.frame_count(), contents.measure(&frames).await?.files);
+        if found < named {
+            out.note(format!("only {} of the {} exist", number(found), counted(named, "frame")));
         }
+    }
+    Ok(Some(scope))
+}
+
+async fn first_unmatched(contents: &Contents, scope: &Scope) -> Result<Option<String>, Refusal> {
+    let capability = match contents {
+        Contents::Local(catalog) => return Ok(catalog.first_unmatched(scope)?),
+        Contents::Listed(capability) => capability,
+    };
+    let looked_up = async {
+        for path in scope.paths() {
+            match capability.stat(path).await {
+                // A scope holds a link, and never what that leads to.
+                Err(Refusal::IsLink(_)) => return Err(Refusal::NoSuchPath(path.clone())),
+                found => found?,
+            };
+        }
+        if let Some(frames) = only_frames(scope) {
+            match capability.walk(Some(&frames)).await {
+                Err(Refusal::IsLink(link)) => {
+                    let mut folders = frames.frames().iter().map(|range| &range.folder);
+                    let behind = folders.find(|folder| folder.is_within(&link));
+                    return Err(Refusal::NoSuchPath(behind.unwrap_or(&link).clone()));
+                }
+                found => found?,
+            };
+        }
+        Ok(())
+    };
+    match looked_up.await {
+        Err(Refusal::NoSuchPath(path)) => Ok(Some(path.to_string())),
+        other => other.map(|()| None),
     }
 }
 
@@ -443,13 +367,6 @@ async fn entries_in(
         Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => Ok(Vec::new()),
         Err(refusal) => Err(refusal),
     }
-}
-
-fn entries_of(Inventory { files, links, dates, .. }: Inventory) -> BTreeMap<SharePath, Kind> {
-    let files = files.into_iter().map(|(path, entry)| (path, Kind::File(entry)));
-    let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
-    let folders = dates.into_iter().map(|(path, date)| (path, Kind::Folder(Some(date))));
-    files.chain(links).chain(folders).collect()
 }
 
 fn only_frames(scope: &Scope) -> Option<Scope> {

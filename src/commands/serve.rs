@@ -16,6 +16,7 @@ use countdown_model::Refusal;
 use countdown_model::ways::{MAX_ADDRESSES, Ways};
 use countdown_on_demand::OnDemand;
 use countdown_peer::{Caller, Farewell, MachineLock, Peer, PeerConfig};
+use countdown_publisher::{Deliveries, report_killed_watches};
 use countdown_receiver::Receiver;
 use countdown_wire::Standby;
 use futures::StreamExt;
@@ -24,7 +25,6 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::share::{Deliveries, report_killed_watches};
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
@@ -189,7 +189,12 @@ fn start_receiver(
 ) -> Arc<Receiver> {
     let (context, client, library) = (context.clone(), client.clone(), library.clone());
     let home = context.home.clone();
-    Receiver::start(peer, client.clone(), home, Arc::new(Deliveries { context, client, library }))
+    Receiver::start(
+        peer,
+        client.clone(),
+        home,
+        Arc::new(Deliveries { context: context.publishing(), client, library }),
+    )
 }
 
 async fn answer_owners(peer: &Peer, replicator: &Replicator, receiver: &Arc<Receiver>) {

@@ -11,10 +11,11 @@ use countdown_client::Client;
 use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath, escape};
+use countdown_publisher::{Contents, with_contents};
 use futures::stream::{self, StreamExt};
 
 use super::link_targets::{self, joined};
-use super::scope::{Contents, with_contents};
+use super::scope::Compare;
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
 
@@ -142,7 +143,8 @@ impl Lookup {
         let parts = Vec::from_iter(mirrored.into_iter().chain([typed.clone()]));
         let versions = earlier_versions(client, &share).await?;
         let look = async |contents: &Contents| self.look_in(contents).await;
-        with_contents(context, client, &share, share.newest.root, &parts, look).await?;
+        with_contents(&context.publishing(), client, &share, share.newest.root, &parts, look)
+            .await?;
         self.earlier = Some(Earlier { share, versions, typed, parts, unnamed });
         Ok(())
     }
@@ -177,7 +179,9 @@ impl Lookup {
                 break;
             }
             let look = async |contents: &Contents| self.look_in(contents).await;
-            let Err(why) = with_contents(context, client, share, version.root, parts, look).await
+            let Err(why) =
+                with_contents(&context.publishing(), client, share, version.root, parts, look)
+                    .await
             else {
                 continue;
             };
@@ -215,7 +219,9 @@ impl Lookup {
         let lookups = versions.iter().filter(|it| it.has_holders).map(async |version| {
             let mut targets = Vec::new();
             let follow = async |it: &Contents| add_targets(it, version, typed, &mut targets).await;
-            let followed = with_contents(context, client, share, version.root, parts, follow).await;
+            let followed =
+                with_contents(&context.publishing(), client, share, version.root, parts, follow)
+                    .await;
             (version.root, targets, followed)
         });
         let mut result = Ok(());

@@ -25,6 +25,7 @@ pub mod relay;
 pub mod team;
 pub mod upkeep;
 pub mod ways;
+pub mod words;
 pub mod writing;
 
 mod backoff;

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use countdown_mirror::{Exported, Lost};
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
+use countdown_publisher::hashing;
 use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use crate::commands::share::hashing;
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::output::{Output, counted};

@@ -1,25 +1,46 @@
-//! Prints the result of a publication.
+//! Prints what a publication does.
 
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_model::query::DeviceView;
 use countdown_model::ways::Ways;
+use countdown_publisher::{Audience, Share, count_deleted};
 use countdown_publishing::Shared;
-use indicatif::HumanBytes;
+use countdown_wire::async_trait;
+use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
-use super::round::proposal;
-use super::{Share, changes};
 use crate::input::shown;
 use crate::output::{Output, counted};
 use crate::reach;
 
-impl Share {
-    pub(super) async fn report(&self, client: &Client, shared: &Shared, out: Output) -> Result<()> {
-        let (name, version) = (&self.name, shared.version);
+#[async_trait]
+impl Audience for Output {
+    fn tell(&self, note: String) {
+        self.note(note);
+    }
+
+    fn progress(&self, verb: &'static str) -> ProgressBar {
+        Output::progress(*self, verb)
+    }
+
+    fn waiting(&self, what: &'static str) -> ProgressBar {
+        Output::waiting(*self, what)
+    }
+
+    async fn warn_if_unreachable(&self, client: &Client, myself: &DeviceView) {
+        if !reach::answers(client.group(), myself).await {
+            self.note("this device is not serving; run `countdown serve` so it can be read");
+        } else if reach::outside_ways(client.group(), myself) == Ways::default() {
+            self.note("no other machine can reach this device; `countdown status` says why");
+        }
+    }
+
+    async fn report(&self, client: &Client, share: &Share, shared: &Shared) -> Result<()> {
+        let (name, version) = (&share.name, shared.version);
         if version.files == 0 {
-            let folder = shown(&self.folder);
-            out.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
+            let folder = shown(&share.folder);
+            self.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
         }
         let place = match client.share(name.clone()).await? {
             share if share.newest == version => Some(share.number),
@@ -35,7 +56,7 @@ impl Share {
             "files": version.files,
             "bytes": version.bytes,
             "hashed_bytes": shared.hashed_bytes,
-            "deleted": changes::removed(proposal(shared)).iter().map(|it| it.0.len()).sum::<usize>(),
+            "deleted": count_deleted(shared),
             "damaged": shared.damaged,
             "left_out": shared.left_out.iter().map(|one| &one.path).collect::<Vec<_>>(),
             "skipped": shared.skipped.iter().map(|one| one.path.to_string_lossy()).collect::<Vec<_>>(),
@@ -45,14 +66,10 @@ impl Share {
         let place = place.map_or(String::new(), |place| format!("{place}, "));
         let text =
             format!("shared {name}: {files}, {bytes}, version {place}hash {:.16}", version.root);
-        out.result(&value, text)
+        self.result(&value, text)
     }
-}
 
-pub(super) async fn warn_if_unreachable(client: &Client, myself: &DeviceView, out: Output) {
-    if !reach::answers(client.group(), myself).await {
-        out.note("this device is not serving; run `countdown serve` so it can be read");
-    } else if reach::outside_ways(client.group(), myself) == Ways::default() {
-        out.note("no other machine can reach this device; `countdown status` says why");
+    fn exit(&self, outcome: Result<()>) -> ! {
+        Output::exit(*self, outcome, false)
     }
 }

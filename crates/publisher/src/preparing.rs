@@ -21,7 +21,7 @@ use super::round::Round;
 use super::start::Start;
 use super::turn::PublishingTurn;
 use super::withdrawals::Withdrawals;
-use crate::commands::scope::not_an_owner;
+use crate::contents::not_an_owner;
 use crate::context::Context;
 
 /// How long a publication waits for this device's mirror, and how often it looks.

@@ -4,15 +4,17 @@ use std::path::Path;
 
 use anyhow::bail;
 use countdown_content::Catalog;
+use countdown_model::words::counted;
 use countdown_model::{Name, Refusal, SharePath};
-use countdown_publishing::{Excludes, FoldersRules, Proposal};
+use countdown_publishing::{Excludes, FoldersRules, Proposal, Shared};
 use countdown_receiver::Batch;
 
 use super::ignore_texts::as_meant;
+use super::round::proposal;
 use super::start::Start;
 use super::withdrawals::{Withdrawals, require_no_doubt};
 use super::wording::{deepest, named};
-use crate::output::{Output, counted};
+use crate::context::Output;
 
 /// The traces of the files that the proposal replaces. Fails if it puts back what a version that the
 /// folder has not seen has replaced, unless it `may_revert`.
@@ -73,8 +75,13 @@ pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
     ))
 }
 
+/// How many paths a publication has taken out of the share.
+pub fn count_deleted(shared: &Shared) -> usize {
+    removed(proposal(shared)).iter().map(|it| it.0.len()).sum()
+}
+
 /// The files and links that the proposal takes out of the share, by the reason for it.
-pub(super) fn removed(proposal: &Proposal) -> [(Vec<SharePath>, &'static str); 4] {
+fn removed(proposal: &Proposal) -> [(Vec<SharePath>, &'static str); 4] {
     let removals = proposal.merge.removals();
     let deleted = |is_forced| {
         let all = removals.iter().filter(|it| it.is_forced == is_forced);

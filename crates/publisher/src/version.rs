@@ -11,6 +11,7 @@ use countdown_mirror::held_nowhere;
 use countdown_model::command::Version;
 use countdown_model::query::{Publication, ShareView, VersionView};
 use countdown_model::upkeep::AwaitedFile;
+use countdown_model::words::{counted, number, shown};
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 use countdown_publishing::{Allowed, Excludes, Publishing, ShareOptions, Shared, Sharing};
 use indicatif::HumanBytes;
@@ -20,9 +21,7 @@ use super::round::{Round, proposal};
 use super::start::Start;
 use super::wording::named;
 use super::{Share, changes};
-use crate::context::Context;
-use crate::input::shown;
-use crate::output::{Output, counted, number};
+use crate::context::{Context, Output};
 
 impl Share {
     /// Hashes the folder into the library, and lays its changes over the newest version.

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use countdown_content::Watched;
 use countdown_host::writers::is_local;
+use countdown_model::words::shown;
 use countdown_model::{Refusal, Scope, SharePath};
 use countdown_publishing::Excludes;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
@@ -22,7 +23,6 @@ use rustix::io::Errno;
 use super::anchor::Anchor;
 use super::hints::Hints;
 use super::writes::Writes;
-use crate::input::shown;
 
 /// A walk is followed by a rest [`REST_FACTOR`] times as long, and by this unless the next is wanted.
 const WALK_EVERY: Duration = Duration::from_secs(10);

@@ -16,6 +16,7 @@ use countdown_mirror::WithdrawnList;
 use countdown_model::limits::TRACES_PER_CALL;
 use countdown_model::query::{DeviceView, Replacement, ShareView};
 use countdown_model::upkeep::Withdrawal;
+use countdown_model::words::shown;
 use countdown_model::{GroupId, Name, Refusal, SharePath};
 use countdown_publishing::{Change, FoldersRules, Merge, Proposal, Sharing};
 use countdown_wire::Home;
@@ -24,7 +25,6 @@ use tokio::task::block_in_place;
 use super::since_backup::{SinceBackup, mark, owners_number};
 use super::start::Start;
 use super::wording::named;
-use crate::input::shown;
 
 /// A row with this trace is of no file. It says that an owner changed the excludes, and has that
 /// [`owners_number`] in place of a device.

@@ -11,6 +11,7 @@ use anyhow::Result;
 use countdown_content::{Catalog, FileEntry};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
+use countdown_model::words::shown;
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use countdown_publishing::{Excludes, FoldersRules, Withheld, Withhold};
 use countdown_wire::Home;
@@ -22,7 +23,6 @@ use super::ignore_texts::{as_in_release_0_3, as_meant, hash, leaves_out_all_of};
 use super::since_backup::{SinceBackup, mark};
 use super::wording::named;
 use super::{Share, turn};
-use crate::input::shown;
 
 const MAX_OUTGROWN: usize = 1_024;
 

@@ -6,10 +6,11 @@ use std::sync::Once;
 
 use countdown_content::{DEFAULT_SETTLE, Kind, Progress};
 use countdown_model::SharePath;
+use countdown_model::words::number;
 use indicatif::ProgressBar;
 
 use super::Share;
-use crate::output::{Output, number};
+use crate::context::Output;
 
 /// A version's paths, and what each is.
 pub(super) type Entries = BTreeMap<SharePath, Kind>;

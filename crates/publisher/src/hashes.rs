@@ -9,7 +9,7 @@ use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_receiver::Hashes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::commands::scope::{Contents, with_contents};
+use crate::contents::{Contents, with_contents};
 use crate::context::Context;
 
 /// How many names are looked up at once in a version that only peers have.

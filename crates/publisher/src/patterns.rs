@@ -4,11 +4,11 @@ use std::path::{Path, absolute};
 
 use anyhow::Result;
 use countdown_model::excludes::Basis;
+use countdown_model::words::shown;
 use countdown_model::{Refusal, escape};
 
 use super::Share;
-use crate::input::shown;
-use crate::output::Output;
+use crate::context::Output;
 
 impl Share {
     pub(super) fn change_patterns(

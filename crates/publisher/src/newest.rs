@@ -13,9 +13,8 @@ use countdown_publishing::{Allowed, Excludes, Listed};
 use super::Share;
 use super::later_work::holders_of_later_work;
 use super::start::Start;
-use crate::commands::scope::{Contents, as_owner, held_in_parts};
+use crate::contents::{Contents, as_owner, held_in_parts};
 use crate::context::Context;
-use crate::input::Selection;
 
 /// One that cannot be listed is given up only if that is `allowed` for all of the folder.
 pub(super) async fn list(
@@ -25,14 +24,15 @@ pub(super) async fn list(
     allowed: Allowed,
 ) -> Result<Listed> {
     let ShareView { name, publisher, newest, .. } = share;
-    let list =
-        async |asked| as_owner(context, client, name, Some(newest.root), &asked, all_of).await;
+    let list = async |part: Option<Scope>| {
+        as_owner(context, client, name, Some(newest.root), part.as_slice(), all_of).await
+    };
     let listed = async {
-        let listed = match list(Selection::default()).await {
+        let listed = match list(None).await {
             Ok(listed) => listed,
             Err(error) => {
                 let parts = held_in_parts(context, client, name, Some(newest.root)).await;
-                list(Selection::of(parts.ok_or(error)?.1)).await?
+                list(Some(parts.ok_or(error)?.1)).await?
             }
         };
         WithdrawnList::of(&context.home, name, &share.creator).copy_newest(client, share).await?;
@@ -117,9 +117,9 @@ impl Share {
                 return Ok(());
             }
             let list = async |newest: &Contents| newest.entries(scope).await;
-            let (root, everything) = (Some(share.newest.root), Selection::default());
+            let root = Some(share.newest.root);
             // If that cannot be listed, every name is new.
-            let listed = as_owner(context, client, &self.name, root, &everything, list).await;
+            let listed = as_owner(context, client, &self.name, root, &[], list).await;
             newest = listed.unwrap_or_default();
         }
         Ok(doubts.require_no_exposure(

@@ -12,14 +12,13 @@ use tokio::task::block_in_place;
 
 use super::leftovers::settle_deliveries;
 use super::links::Draft;
+use super::mirrors::{prompt_mirrors, wait_for_mirrors};
 use super::preparing::can_take_over;
-use super::report::warn_if_unreachable;
 use super::round::{Round, proposal};
 use super::start::Start;
 use super::turn::PublishingTurn;
 use super::withdrawals::Withdrawals;
 use super::{Share, changes, later_work, presence, questions};
-use crate::commands::mirror;
 use crate::context::Context;
 
 /// How often a version is made again because another owner has published first. Each such loss is
@@ -75,7 +74,7 @@ impl Share {
         }
 
         if last.is_none() {
-            warn_if_unreachable(client, &start.myself, context.out).await;
+            context.out.warn_if_unreachable(client, &start.myself).await;
         }
         let mut reports = start.share.iter().flat_map(|share| &share.watch_troubles);
         let own = reports.find(|it| it.device == start.myself.name).map(|it| &it.why);
@@ -85,7 +84,7 @@ impl Share {
             if let Some(report) = untroubled.filter(|it| it.as_ref() != own) {
                 client.report_watch(self.name.clone(), report).await?;
             }
-            self.report(client, &shared, context.out).await
+            context.out.report(client, self, &shared).await
         };
         match reported.await {
             // A watch's lines are a log, and its version stands without them.
@@ -99,7 +98,7 @@ impl Share {
             client.leave_to_mirrors(self.name.clone(), has_left).await?;
         }
         if let Some(awaited) = &awaited {
-            let waited = mirror::wait(client, &self.name, awaited, context.out).await;
+            let waited = wait_for_mirrors(client, &self.name, awaited, context.out).await;
             // It can fail for a lost file that no mirror had copied.
             if let (Err(_), Some(questions)) = (&waited, questions::about(&proposal(&shared).held))
             {
@@ -107,7 +106,7 @@ impl Share {
             }
             waited?;
         } else {
-            mirror::prompt(client, &self.name, |_| true, context.out).await;
+            prompt_mirrors(client, &self.name, |_| true, context.out).await;
         }
         Ok(shared)
     }

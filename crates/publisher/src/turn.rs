@@ -6,12 +6,11 @@ use std::path::Path;
 
 use countdown_host::Turn;
 use countdown_mirror::hold_off_pruning;
+use countdown_model::words::shown;
 use countdown_model::{Name, Refusal};
 use countdown_publishing::take_folders_turn;
 use countdown_wire::Home;
 use tokio::task::spawn_blocking;
-
-use crate::input::shown;
 
 /// While this lives, nothing else publishes the share from this home or from the folder, no delivery or
 /// `get` displaces a file in the folder, and this home prunes nothing of the share.

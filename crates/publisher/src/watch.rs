@@ -20,7 +20,6 @@ use super::links::Undecided;
 use super::presence::{Presence, untroubled};
 use super::round::Round;
 use crate::context::Context;
-use crate::lifetime::Lifetime;
 use crate::watcher::{Backlog, PendingDeletions, Watcher};
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
@@ -78,9 +77,11 @@ struct Looking {
 
 impl Watch<'_> {
     /// Ends only at a denial, or at bad usage. All else is tried again.
-    pub async fn run(&self) -> Result<()> {
+    pub async fn run(
+        &self,
+        stopped: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<()> {
         let Self { share, context, client, .. } = *self;
-        let lifetime = Lifetime::begin(&context.home)?.while_member_of(client.group());
         let presence = Presence::begin(&context.home, &share.name);
         let presence = Arc::new(presence.context("cannot note the watch in the home")?);
         let leave = || {
@@ -94,9 +95,9 @@ impl Watch<'_> {
         // Hashing cannot be interrupted, and needs no tidying up.
         let (out, on_end) = (context.out, leave());
         tokio::spawn(async move {
-            let ended = lifetime.ended().await;
+            let ended = stopped.await;
             on_end.await;
-            out.exit(ended, false)
+            out.exit(ended)
         });
         let ended = self.keep_publishing().await;
         leave().await;
