@@ -123,7 +123,7 @@ impl Holding<'_> {
                 tracing::warn!(share = %name, "cannot use the adopted copy: {why}");
             }
         }
-        Ok(())
+        Ok(self.mirrored.give_up_on(lacking)?)
     }
 
     /// Copies into the store those of `lacking` that lie in folders which may be the user's, and so may

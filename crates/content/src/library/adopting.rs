@@ -61,6 +61,7 @@ impl Library {
         let lacking = mirrored.lacking(root, scope, &mut Survey::default(), goes_on)?;
         let mut missing = lacking.ok_or(Refusal::NotHere)?;
         mirrored.take_in(&mut missing, Whence::LastPlace, &progress)?;
+        mirrored.give_up_on(&missing)?;
         missing.retain(|(_, entry)| mirrored.place_of(*entry).is_none());
         mirrored.take_in(&mut missing, Whence::Folder(folder), &progress)?;
         let files = self.catalog(share, root)?.measure(scope)?.files - missing.len() as u64;
@@ -90,16 +91,26 @@ impl Mirrored<'_> {
             self.share_dir.inventory.add(&copies)?;
             self.share_dir.inventory.note_hashed(copies.iter().map(|it| it.entry.hash));
             found.extend(copies.iter().filter(|it| self.counts(it)).map(|it| it.entry.hash));
-            if matches!(whence, Whence::LastPlace) {
-                let known = batch.iter().filter_map(|it| self.share_dir.inventory.get(it.1));
-                let packs = self.share_dir.packs(&TREES)?;
-                let lost =
-                    known.filter(|it| !it.has_tree(&packs) || !it.is_untouched(&SharePath::root()));
-                self.share_dir.inventory.distrust(lost.collect());
-            }
         }
         // An entry may give another file's hash a wrong size.
         lacking.retain(|(_, it)| !found.contains(it.hash) || self.place_of(*it).is_none());
+        Ok(())
+    }
+
+    /// Stops serving the copies of `lacking` that have changed or gone. Call it after the last place
+    /// where they may turn up: until then, reads find a file that has only got its proper name.
+    pub fn give_up_on(&self, lacking: &Files) -> Result<(), LibraryError> {
+        for batch in lacking.chunks(BATCH_FILES) {
+            let _alone = self.share_dir.lock()?;
+            let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
+            // A delivered file may have got its name since it was looked for.
+            let known = batch.iter().filter_map(|(path, entry)| {
+                inventory.get(*entry).filter(|it| !it.has_got_name(path))
+            });
+            let lost =
+                known.filter(|it| !it.has_tree(&packs) || !it.is_untouched(&SharePath::root()));
+            inventory.distrust(lost.collect());
+        }
         Ok(())
     }
 
@@ -144,15 +155,18 @@ impl Mirrored<'_> {
         whence: Whence,
     ) -> Result<Vec<Candidate>, LibraryError> {
         let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
-        let site_of = |entry: FileEntry| {
+        let site_of = |path: &SharePath, entry: FileEntry| {
             let object = inventory.object(entry.hash);
             let Whence::LastPlace = whence else { return Some(object) };
             let copy = inventory.last_known(entry)?;
+            if copy.has_got_name(path) {
+                return Some(copy.spot.site.spelled(Some(path.as_str())));
+            }
             let is_sound = copy.has_tree(&packs) && copy.is_untouched(&SharePath::root());
             Some(copy.spot.site).filter(|site| !is_sound && *site != object)
         };
         let candidate = |&&(ref path, entry): &&(SharePath, FileEntry)| {
-            let site = site_of(entry)?;
+            let site = site_of(path, entry)?;
             let file = Tree::open(&site.folder).ok()?.entry(site.spelling.as_ref()?).ok()?;
             let status = Status::of(&file).ok().filter(|it| it.size == entry.size)?;
             let (path, spelling) = (path.clone(), site.spelling.clone());

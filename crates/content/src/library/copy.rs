@@ -91,6 +91,11 @@ impl FileCopy {
             .is_some_and(is_a_hidden_name)
     }
 
+    /// Whether it has left a delivery's hidden name, and `path` has a file. The copy must spell out its path.
+    pub fn has_got_name(&self, path: &SharePath) -> bool {
+        self.is_staged() && self.is_gone(&SharePath::root()) && !self.is_gone(path)
+    }
+
     pub fn status(&self, path: &SharePath) -> io::Result<Status> {
         Status::of(&self.open(path)?)
     }

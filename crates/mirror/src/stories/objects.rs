@@ -1,9 +1,13 @@
 use std::fs;
+use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use countdown_content::{Pass, Survey};
-use countdown_publishing::Sharing;
+use countdown_model::delivery::STAGED_PREFIX;
+use countdown_publishing::{Overlaid, Overlay, ShareOptions, Sharing};
+use parking_lot::Mutex;
 
-use super::{Mirror, rot, write};
+use super::{Mirror, entry, rot, write};
 use crate::store::Store;
 
 #[test]
@@ -90,6 +94,51 @@ fn an_adopted_file_counts_in_place_until_it_is_edited() {
 }
 
 #[test]
+fn a_renamed_file_is_served_while_it_is_hashed_under_its_new_name() {
+    let mirror = Mirror::new();
+    let folder = mirror.top.path().canonicalize().unwrap().join("adopted");
+    write(&folder.join("staged"), "frame");
+    Store(&mirror.share.home).set_adopted(&mirror.share.name, Some(folder.clone())).unwrap();
+    assert!(mirror.is_whole(mirror.hear_of(&[("staged", "frame")])));
+    fs::rename(folder.join("staged"), folder.join("named")).unwrap();
+    let root = mirror.hear_of(&[("named", "frame")]);
+
+    let seen = Mutex::new(Vec::new());
+    let look = |_| {
+        seen.lock().push(mirror.read(root, "named").is_some());
+        ControlFlow::Continue(())
+    };
+    let mut lacking = vec![("named".parse().unwrap(), entry("frame"))];
+    mirror.share.open(&look).unwrap().gather(&mut lacking).unwrap();
+    assert!(seen.lock().contains(&true) && !seen.lock().contains(&false));
+    assert_eq!((lacking, mirror.read(root, "named").unwrap()), (vec![], "frame".into()));
+}
+
+#[test]
+fn a_delivered_file_stays_served_in_anothers_version_once_it_has_its_name() {
+    let mirror = Mirror::new();
+    let (folder, library, name) =
+        (mirror.top.path().join("work"), &mirror.share.library, &mirror.share.name);
+    write(&folder.join("plate"), "plate");
+    let sharing = Sharing::new(library);
+    library.bind(name, sharing.share(name, &folder, drop).unwrap().version.root, 0).unwrap();
+    let staged = format!("{STAGED_PREFIX}frame");
+    write(&folder.join(&staged), "frame");
+    let delivery = [("frame".parse().unwrap(), Overlaid::File { staged: staged.clone() })];
+    let options =
+        ShareOptions { overlay: Overlay::new(delivery).map(Arc::new), ..ShareOptions::default() };
+    let delivered = sharing.share_with(name, &folder, &options, drop).unwrap();
+    library.bind(name, delivered.version.root, 0).unwrap();
+
+    let root = mirror.hear_of(&[("frame", "frame"), ("theirs", "theirs")]);
+    fs::rename(folder.join(staged), folder.join("frame")).unwrap();
+    assert_eq!(mirror.lacks(root, &mut Survey::default()), ["frame", "theirs"]);
+    assert_eq!(mirror.read(root, "frame").unwrap(), "frame");
+    mirror.open().copy_in(&mut vec![("frame".parse().unwrap(), entry("frame"))]).unwrap();
+    assert_eq!(mirror.objects(), "frame");
+}
+
+#[test]
 fn a_file_that_this_device_has_shared_is_served_at_once_but_counts_only_as_a_copy() {
     let mirror = Mirror::new();
     let (folder, library, name) =
@@ -100,7 +149,7 @@ fn a_file_that_this_device_has_shared_is_served_at_once_but_counts_only_as_a_cop
         .unwrap();
     let root = mirror.hear_of(&[("moved", "plate")]);
     assert!(mirror.read(root, "moved").is_some() && !mirror.is_whole(root));
-    mirror.open().copy_in(&mut vec![("moved".parse().unwrap(), super::entry("plate"))]).unwrap();
+    mirror.open().copy_in(&mut vec![("moved".parse().unwrap(), entry("plate"))]).unwrap();
     fs::remove_dir_all(folder).unwrap();
     assert!(mirror.read(root, "moved").is_some() && mirror.is_whole(root));
 }
@@ -128,7 +177,7 @@ fn holes_that_are_not_there_count_as_they_are_filled() {
         countdown_model::consent::Sponsor { name: name.clone(), key, bytes: Some(1 << 20) };
     let home = mirror.share.home.clone();
     let allowance = crate::allowance::Allowance { home, share: name.clone(), peer: name, sponsor };
-    let mut image = countdown_content::FileEntry { size: 8 << 20, ..super::entry("image") };
+    let mut image = countdown_content::FileEntry { size: 8 << 20, ..entry("image") };
     image.attributes.holes = image.size;
     let (objects, files) = (mirror.open().own.objects(), vec![("image".parse().unwrap(), image)]);
     allowance.require_to_fetch(&objects, &files).unwrap();
