@@ -17,13 +17,13 @@ use lru::LruCache;
 
 const MAX_PROCESSES: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
 /// A process's latest refusals that are remembered.
-const MAX_GAPS: usize = 256;
+const MAX_DOUBTS: usize = 256;
 
 /// The refused look-ups that each process may have taken for missing frames. It does no I/O.
-pub struct Misled(LruCache<Process, VecDeque<Gap>>);
+pub struct Misled(LruCache<Process, VecDeque<Doubt>>);
 
 /// One refused look-up.
-struct Gap {
+struct Doubt {
     /// A frame, or a folder on the way to one.
     refused: SharePath,
     refusal: Refusal,
@@ -72,7 +72,9 @@ impl Misled {
 
     /// Whether `process` is misled about the sequence that `path` is in.
     pub fn concerns(&self, process: Process, path: &SharePath) -> bool {
-        self.0.peek(&process).is_some_and(|gaps| gaps.iter().any(|gap| gap.numbers(path).is_some()))
+        self.0
+            .peek(&process)
+            .is_some_and(|doubts| doubts.iter().any(|doubt| doubt.numbers(path).is_some()))
     }
 
     /// Notes a look-up, and its refusal if it failed. One that `is_repeat` may be only the first
@@ -84,40 +86,44 @@ impl Misled {
         refusal: Option<&Refusal>,
         is_repeat: bool,
     ) {
-        let mut gaps = self.0.pop(&process).unwrap_or_default();
+        let mut doubts = self.0.pop(&process).unwrap_or_default();
         let is_missing = matches!(refusal, Some(Refusal::NoSuchPath(_)));
-        gaps.retain(|gap| gap.refused != *path && !(is_missing && gap.refused.is_within(path)));
-        for gap in gaps.iter_mut().filter(|_| !is_repeat || refusal.is_some()) {
-            if differing_numbers(path, &gap.refused).is_some() {
-                gap.latest = path.clone();
+        doubts.retain(|doubt| {
+            doubt.refused != *path && !(is_missing && doubt.refused.is_within(path))
+        });
+        for doubt in doubts.iter_mut().filter(|_| !is_repeat || refusal.is_some()) {
+            if differing_numbers(path, &doubt.refused).is_some() {
+                doubt.latest = path.clone();
             }
         }
         if let Some(refusal) = refusal.filter(|it| hides_a_name(it) && is_numbered(path)) {
-            gaps.truncate(MAX_GAPS - 1);
+            doubts.truncate(MAX_DOUBTS - 1);
             let (refused, latest) = (path.clone(), path.clone());
-            gaps.push_front(Gap { refused, refusal: refusal.clone(), latest });
+            doubts.push_front(Doubt { refused, refusal: refusal.clone(), latest });
         }
-        self.keep(process, gaps);
+        self.keep(process, doubts);
     }
 
     /// The refused name that keeps `process` from opening `path`.
     pub fn blocker(&self, process: Process, path: &SharePath) -> Option<SharePath> {
-        let gap = self.0.peek(&process)?.iter().find(|gap| gap.is_after(path))?;
-        Some(gap.refused.clone())
+        let doubt = self.0.peek(&process)?.iter().find(|doubt| doubt.is_after(path))?;
+        Some(doubt.refused.clone())
     }
 
     /// `process` has no wrong idea of `path`: it has failed to open it, or the name is missing.
     pub fn forget(&mut self, process: Process, path: &SharePath) {
-        let mut gaps = self.0.pop(&process).unwrap_or_default();
-        gaps.retain(|gap| !gap.refused.is_within(path));
-        self.keep(process, gaps);
+        let mut doubts = self.0.pop(&process).unwrap_or_default();
+        doubts.retain(|doubt| !doubt.refused.is_within(path));
+        self.keep(process, doubts);
     }
 
     /// Fails if `process` goes back to `path` from a refusal. If it goes on instead, it was not
     /// measuring: it opens each name as it comes to it, and has met the refusal as an error.
     pub fn on_open(&mut self, process: Process, path: &SharePath) -> Result<(), Refusal> {
-        let Some(gaps) = self.0.get(&process) else { return Ok(()) };
-        if let Some(Gap { refused, refusal, .. }) = gaps.iter().find(|gap| gap.is_after(path)) {
+        let Some(doubts) = self.0.get(&process) else { return Ok(()) };
+        if let Some(Doubt { refused, refusal, .. }) =
+            doubts.iter().find(|doubt| doubt.is_after(path))
+        {
             tracing::warn!(
                 "`{path}` is withheld from process {}, which may have taken the refusal of \
                  `{refused}` for a missing frame; have it ask for that again, or restart it",
@@ -125,21 +131,21 @@ impl Misled {
             );
             return Err(refusal.clone());
         }
-        let mut gaps = self.0.pop(&process).unwrap_or_default();
-        gaps.retain(|gap| !path.is_within(&gap.refused) && gap.numbers(path).is_none());
-        self.keep(process, gaps);
+        let mut doubts = self.0.pop(&process).unwrap_or_default();
+        doubts.retain(|doubt| !path.is_within(&doubt.refused) && doubt.numbers(path).is_none());
+        self.keep(process, doubts);
         Ok(())
     }
 
-    fn keep(&mut self, process: Process, gaps: VecDeque<Gap>) {
-        if !gaps.is_empty() {
-            self.0.put(process, gaps);
+    fn keep(&mut self, process: Process, doubts: VecDeque<Doubt>) {
+        if !doubts.is_empty() {
+            self.0.put(process, doubts);
         }
     }
 }
 
-impl Gap {
-    /// The number of `file` and that of the latest look-up, if `file` is in a sequence with the gap.
+impl Doubt {
+    /// The number of `file` and that of the latest look-up, if `file` is in a sequence with the refused name.
     fn numbers(&self, file: &SharePath) -> Option<(u128, u128)> {
         let is_deep_enough = file.parts().count() >= self.refused.parts().count();
         let (own, refused) = differing_numbers(file, &self.refused).filter(|_| is_deep_enough)?;

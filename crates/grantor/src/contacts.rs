@@ -20,7 +20,7 @@ pub struct ContactBook {
     clock: fn() -> u64,
     record: Mutex<Record>,
     /// When this run last learned of lost contacts. No record that is loaded counts from earlier.
-    gap_ms: AtomicU64,
+    lapse_ms: AtomicU64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl ContactBook {
     pub fn new(clock: fn() -> u64) -> Self {
         Self {
             clock,
-            gap_ms: 0.into(),
+            lapse_ms: 0.into(),
             record: Mutex::new(Record { began_ms: clock(), devices: HashMap::default() }),
         }
     }
@@ -57,12 +57,12 @@ impl ContactBook {
     }
 
     /// Contacts until now may be on no grantor's record.
-    pub fn note_gap(&self) {
-        self.gap_ms.store((self.clock)(), Relaxed);
+    pub fn note_lapse(&self) {
+        self.lapse_ms.store((self.clock)(), Relaxed);
     }
 
     fn began_ms(&self, record: &Record) -> u64 {
-        record.began_ms.max(self.gap_ms.load(Relaxed))
+        record.began_ms.max(self.lapse_ms.load(Relaxed))
     }
 
     pub fn of(&self, devices: &[DeviceId]) -> Contacts {
@@ -160,8 +160,8 @@ mod tests {
     }
 
     #[test]
-    fn a_record_counts_only_from_the_last_crash_or_gap() {
-        for (is_last, has_gap, recorded_for) in
+    fn a_record_counts_only_from_the_last_crash_or_lapse() {
+        for (is_last, has_lapse, recorded_for) in
             [(true, false, 110), (false, false, 10), (true, true, 10)]
         {
             NOW.set(0);
@@ -169,7 +169,7 @@ mod tests {
             drop(first.visit(DeviceId([1; 32]), Release::THIS));
             NOW.set(100);
             let [second, third] = [(); 2].map(|()| ContactBook::new(|| NOW.get()));
-            has_gap.then(|| second.note_gap());
+            has_lapse.then(|| second.note_lapse());
             second.load(&first.store(is_last, |_| true));
             third.load(&second.store(true, |_| true));
             NOW.set(110);

@@ -1,6 +1,6 @@
 //! Decides when a leader has been silent for too long. No I/O and no clock of its own.
 //!
-//! A leader sends a beacon at a fixed pace without awaiting an answer, so the gaps between beacons
+//! A leader sends a beacon at a fixed pace without awaiting an answer, so the intervals between beacons
 //! depend on neither distance nor disks. What does stretch them, such as a busy machine or lost
 //! packets, is learned by the estimator that also times round trips.
 
@@ -16,10 +16,10 @@ pub const MIN_PATIENCE: Duration = Duration::from_millis(70);
 const MAJORITY_MEMORY: Duration = Duration::from_millis(700);
 /// What a campaign gets beyond its round trips and writes. It grows with each election that fails.
 const CAMPAIGN: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(1_280));
-/// Every long gap is sampled, but of the usual ones only one in this many. So patience rises at
+/// Every long interval is sampled, but of the usual ones only one in this many. So patience rises at
 /// once, and falls over seconds.
 const BEACONS_PER_SAMPLE: u64 = 32;
-/// More than gaps of [`MIN_PATIENCE`] can raise the patience to.
+/// More than intervals of [`MIN_PATIENCE`] can raise the patience to.
 const OUTAGE: Duration = Duration::from_millis(280);
 /// As long as a call waits. A leader that commits nothing for longer is of use to nobody.
 const STALL: Duration = Duration::from_secs(5);
@@ -39,7 +39,7 @@ pub struct Detector {
     beacons: u64,
     /// The beacons in a row that came from a leader which this replica could not reach.
     one_way: u32,
-    gaps: RoundTrip,
+    intervals: RoundTrip,
     /// Whether the latest leader has hung up, or a later term has begun, since its last beacon.
     leader_is_gone: bool,
     /// Whether the silence since that beacon has been logged.
@@ -66,7 +66,7 @@ impl Detector {
             latest: None,
             beacons: 0,
             one_way: 0,
-            gaps: RoundTrip::new(BEACON_EVERY, MIN_PATIENCE),
+            intervals: RoundTrip::new(BEACON_EVERY, MIN_PATIENCE),
             leader_is_gone: false,
             is_reported: false,
             campaign: (0, CAMPAIGN),
@@ -87,7 +87,7 @@ impl Detector {
             Some(latest) if term < latest.term => return,
             // A leader that stayed in office for so long was heard by others, so the fault was here.
             Some(latest) if term == latest.term && now - latest.at >= self.outage() => {}
-            Some(latest) if !self.leader_is_gone => self.on_gap(now - latest.at),
+            Some(latest) if !self.leader_is_gone => self.on_interval(now - latest.at),
             _ => {}
         }
         self.latest = Some(Beacon { from, term, at: now });
@@ -129,14 +129,15 @@ impl Detector {
     /// When to campaign, unless a beacon comes first.
     pub fn campaign_at(&self) -> Instant {
         let Some(latest) = self.latest else { return self.hold_until };
-        let patience = if self.leader_is_gone { Duration::ZERO } else { self.gaps.silent_after() };
+        let patience =
+            if self.leader_is_gone { Duration::ZERO } else { self.intervals.silent_after() };
         self.hold_until.max(latest.at + patience)
     }
 
     /// Says why this replica campaigns, once after each beacon.
     pub fn take_silence(&mut self, now: Instant) -> Option<String> {
         let latest = self.latest.filter(|_| !std::mem::replace(&mut self.is_reported, true))?;
-        let (silence, patience) = (now - latest.at, self.gaps.silent_after());
+        let (silence, patience) = (now - latest.at, self.intervals.silent_after());
         Some(match self.leader_is_gone {
             true => "the leader has hung up, or its term has ended".into(),
             false => format!(
@@ -147,7 +148,7 @@ impl Detector {
 
     /// Whether to refuse another replica's pre-vote.
     pub fn leader_seems_alive(&self, now: Instant) -> bool {
-        !self.leader_is_gone && self.has_beacon_within(now, self.gaps.silent_after() / 2)
+        !self.leader_is_gone && self.has_beacon_within(now, self.intervals.silent_after() / 2)
     }
 
     /// Whether a leader with a majority has been heard lately.
@@ -157,7 +158,7 @@ impl Detector {
 
     /// The leader, unless it has been silent for long enough to campaign.
     pub fn heard_leader(&self, now: Instant) -> Option<DeviceId> {
-        let is_heard = self.has_beacon_within(now, self.gaps.silent_after());
+        let is_heard = self.has_beacon_within(now, self.intervals.silent_after());
         self.leader().filter(|_| is_heard && !self.leader_is_gone)
     }
 
@@ -170,17 +171,19 @@ impl Detector {
     }
 
     fn outage(&self) -> Duration {
-        self.gaps.silent_after().max(OUTAGE)
+        self.intervals.silent_after().max(OUTAGE)
     }
 
-    fn on_gap(&mut self, gap: Duration) {
-        // A gap that outlasted the patience was a late leader or an outage. Taken at its length,
+    fn on_interval(&mut self, interval: Duration) {
+        // An interval that outlasted the patience was a late leader or an outage. Taken at its length,
         // each failure would slow the answer to the next.
-        let gap = if gap < self.gaps.silent_after() { gap } else { MIN_PATIENCE };
+        let interval =
+            if interval < self.intervals.silent_after() { interval } else { MIN_PATIENCE };
         self.beacons += 1;
-        let is_long = gap > self.gaps.smoothed() + self.gaps.variation().max(BEACON_EVERY);
+        let is_long =
+            interval > self.intervals.smoothed() + self.intervals.variation().max(BEACON_EVERY);
         if is_long || self.beacons.is_multiple_of(BEACONS_PER_SAMPLE) {
-            self.gaps.sample(gap);
+            self.intervals.sample(interval);
         }
     }
 }
@@ -229,7 +232,7 @@ mod tests {
     }
 
     #[test]
-    fn a_long_gap_buys_patience_that_fades_over_seconds() {
+    fn a_long_interval_buys_patience_that_fades_over_seconds() {
         let (mut detector, at) = following_a();
         assert_eq!(patience(&detector), 70);
         let mut hear = |from: u64, until: u64| {

@@ -257,7 +257,7 @@ impl Node {
         let stays = |device| roster.members.iter().any(|it| it.device == device);
         // A grantor that leaves takes its record of contacts along.
         if !kept.iter().flat_map(|it| &it.members).all(|it| stays(it.device)) {
-            self.contacts.note_gap();
+            self.contacts.note_lapse();
         }
         *kept = Some(roster);
     }

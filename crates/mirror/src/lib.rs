@@ -5,13 +5,13 @@
 //! lacks, downloads as any holder would, and reports to the ledger how far it has come. An owner
 //! that needs the copies calls [`wait_for_copies`] or [`wait_for_files`], which watch those reports.
 
-mod allowance;
 mod aside;
 mod attempt;
 mod awaited;
 mod calls;
 mod claims;
 mod copying;
+mod disk_limit;
 mod disks;
 mod export;
 mod gc;

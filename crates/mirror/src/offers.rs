@@ -22,8 +22,8 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::allowance::Allowance;
 use crate::calls::{call, lost};
+use crate::disk_limit::DiskLimit;
 use crate::later_work::require_not_ahead;
 use crate::manifests::{dial, hand_over, receive};
 use crate::{Replicator, WithdrawnList};
@@ -188,14 +188,14 @@ impl Replicator {
         let creator = self.record_share(&name).await?;
         require_not_ahead(&self.client, &share, &appointment).await?;
         self.permits.note_offer(&appointment, root);
-        let room = Allowance::new(&self.home, &appointment).room();
+        let room = DiskLimit::new(&self.home, &appointment).room();
         WithdrawnList::of(&self.home, &name, &creator).take(connection, room).await?;
         if self.has_version(share.id, root).await {
             return Ok(());
         }
         let earlier = share.work(drop, |it| Ok(it.share.library.earlier(it.share.id, None)));
         let manifest = receive(connection, ManifestCopy::new(root, earlier.await?)).await?;
-        Allowance::new(&self.home, &appointment).require_to_record(&self.client, &manifest).await?;
+        DiskLimit::new(&self.home, &appointment).require_to_record(&self.client, &manifest).await?;
         share.work(drop, move |it| it.record(&manifest)).await
     }
 }

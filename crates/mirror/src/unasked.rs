@@ -4,7 +4,7 @@
 use countdown_content::Files;
 use countdown_model::Refusal;
 
-use crate::allowance::bytes_to_fetch;
+use crate::disk_limit::bytes_to_fetch;
 use crate::holding::Holding;
 use crate::local;
 

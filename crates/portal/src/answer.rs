@@ -135,7 +135,7 @@ impl Asked<'_> {
             false => None,
         };
         let status = json!({
-            "left": words::allowance(&view),
+            "left": words::amount_left(&view),
             "reads": view.reads_left,
             "refusal": (view.state == CapState::Exhausted).then(|| words::of(&Refusal::Exhausted)),
             "version": version,

@@ -43,7 +43,7 @@ struct FolderHtml<'a> {
     above: Vec<(String, String)>,
     here: String,
     summary: String,
-    allowance: String,
+    amount_left: String,
     /// That of the listing, if the link follows its share.
     version: Option<u64>,
     run: &'a str,
@@ -138,7 +138,7 @@ fn render(
         title: title(path),
         above: above.iter().rev().map(|it| (title(it), address(target, it))).collect(),
         summary: summary(folders, files),
-        allowance: words::allowance(view),
+        amount_left: words::amount_left(view),
         version: version.version(),
         run,
         has_files: files.count > 0,

@@ -54,7 +54,7 @@ pub fn shown(text: &str) -> String {
 }
 
 /// A unit pays for at most a block, so this is an upper bound.
-pub fn allowance(view: &CapView) -> String {
+pub fn amount_left(view: &CapView) -> String {
     match view.reads_left {
         0 => "Used up".into(),
         units => format!("Up to {} left", size(units.saturating_mul(BLOCK_BYTES))),

@@ -117,7 +117,7 @@ impl Share {
             });
         }
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
-        self.review_gaps(&shared, start, round, context.out).map(|()| shared)
+        self.review_omissions(&shared, start, round, context.out).map(|()| shared)
     }
 
     /// The lost files that the `draft` keeps, each with the number of a version that has it.
@@ -136,7 +136,7 @@ impl Share {
     }
 
     /// Refuses a version that lacks what was asked for, and names what else it leaves out.
-    fn review_gaps(
+    fn review_omissions(
         &self,
         shared: &Shared,
         start: &Start,

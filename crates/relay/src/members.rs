@@ -22,7 +22,7 @@ use crate::stats::Count;
 /// A removed device is dropped within about this time.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
 /// A key that is not known, and may have just joined, brings the next refresh this much closer.
-const MIN_REFRESH_GAP: Duration = Duration::from_millis(250);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// How long such a key waits for it, and how many may.
 const UNKNOWN_WAIT: Duration = Duration::from_secs(1);
 const MAX_UNKNOWN: u64 = 256;
@@ -92,8 +92,8 @@ impl Members {
 
     pub async fn follow(&self, group: &Group) {
         loop {
-            sleep(MIN_REFRESH_GAP).await;
-            let _ = timeout(REFRESH_EVERY - MIN_REFRESH_GAP, self.is_wanted.notified()).await;
+            sleep(MIN_REFRESH_INTERVAL).await;
+            let _ = timeout(REFRESH_EVERY - MIN_REFRESH_INTERVAL, self.is_wanted.notified()).await;
             match self.refresh(group).await {
                 Err(refusal) if refusal.outcome() != Outcome::Unavailable => {
                     return drop(self.refusal.send_replace(Some(refusal)));

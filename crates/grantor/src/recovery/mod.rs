@@ -42,7 +42,7 @@ pub(crate) async fn recover(
     asked_to_vouch: bool,
 ) -> io::Result<Trust> {
     // The record of contacts is on the same disk.
-    node.contacts.note_gap();
+    node.contacts.note_lapse();
     let cause = match condition {
         Condition::Damaged(how) => format!("its data was damaged ({})", escape(how)),
         _ if log.last().is_none() => "its data folder is empty".into(),

@@ -78,7 +78,8 @@ impl Ledger {
         }
         // By the owner that each peer names, which is `None` for everyone.
         let mut allowing = BTreeMap::<_, Vec<_>>::new();
-        self.allowances().for_each(|(peer, owner)| allowing.entry(owner).or_default().push(peer));
+        self.allowed_owners()
+            .for_each(|(peer, owner)| allowing.entry(owner).or_default().push(peer));
         let rights = |device| {
             let (record, share_name) = (&self.devices[device], |it| self.shares[it].name.clone());
             let mirrors =
@@ -131,7 +132,7 @@ impl Ledger {
             self.suspended.extend(self.teams.of(device).map(|_| device));
         }
         self.teams.retain_managers(|it| !members.contains(&it));
-        for (peer, owner) in Vec::from_iter(self.allowances()) {
+        for (peer, owner) in Vec::from_iter(self.allowed_owners()) {
             if owner.is_some_and(|it| members.contains(&it)) {
                 self.consents.words.remove(&(peer, owner));
             }
@@ -148,7 +149,7 @@ impl Ledger {
             let device = &self.devices[*it];
             !(untrusted.contains(it) || device.removed || device.admin || self.teams.is_team(*it))
         }));
-        for key @ (peer, _) in Vec::from_iter(self.allowances().filter(|it| it.1.is_none())) {
+        for key @ (peer, _) in Vec::from_iter(self.allowed_owners().filter(|it| it.1.is_none())) {
             let words = &mut self.consents.words;
             let Some(word) = words.remove(&key) else { continue };
             for &owner in trusted.iter().filter(|it| **it != peer) {
@@ -161,7 +162,7 @@ impl Ledger {
     }
 
     /// Each peer with an owner that it has allowed, or with `None` if it has allowed everyone.
-    fn allowances(&self) -> impl Iterator<Item = (DeviceRef, Option<DeviceRef>)> {
+    fn allowed_owners(&self) -> impl Iterator<Item = (DeviceRef, Option<DeviceRef>)> {
         self.consents
             .words
             .iter()

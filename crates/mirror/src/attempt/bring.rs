@@ -10,7 +10,7 @@ use countdown_model::{Hash, Refusal, Scope};
 use tokio::sync::Notify;
 
 use super::Attempt;
-use crate::allowance::{Allowance, HoleGuard};
+use crate::disk_limit::{DiskLimit, HoleGuard};
 use crate::holding::Holding;
 use crate::names::Names;
 use crate::{WithdrawnList, blocking, local, manifests, unasked};
@@ -55,7 +55,7 @@ impl Attempt<'_> {
     async fn take_as_newest(&self, scope: Scope) -> Result<bool, Refusal> {
         let Appointment { newest: Version { root, .. }, target, .. } = *self.appointment;
         let number = (self.replicator.client.group().roster().group, target.version_number);
-        let room = Allowance::new(&self.share.home, self.appointment).room();
+        let room = DiskLimit::new(&self.share.home, self.appointment).room();
         self.work(move |it| {
             let is_sound = it.take_as_newest(root, &scope)?;
             Names(&it.own).add((&it.share.library, &it.share.name, it.share.id), root, &room);
@@ -93,12 +93,12 @@ impl Attempt<'_> {
     /// Makes objects of the `lacking` files of `version`, from this device's folders or from other peers.
     async fn store(&self, version: Version, mut lacking: Files) -> Result<(), Refusal> {
         let (root, is_unasked) = (version.root, !self.appointment.is_deliberate);
-        let allowance = Allowance::new(&self.share.home, self.appointment);
-        allowance.charge(&self.replicator.client).await?;
+        let disk_limit = DiskLimit::new(&self.share.home, self.appointment);
+        disk_limit.charge(&self.replicator.client).await?;
         let asked_part = self.appointment.asked_part.clone();
         let copy_in = move |it: &Holding| {
             it.claim(root).and_then(|()| it.own.mark_version(root).map_err(local))?;
-            allowance.require_to_fetch(&it.own.objects(), &lacking)?;
+            disk_limit.require_to_fetch(&it.own.objects(), &lacking)?;
             let room = if is_unasked { unasked::require_room(it, &lacking) } else { Ok(()) };
             if room.is_err() {
                 lacking.retain(|(path, _)| asked_part.as_ref().is_some_and(|it| it.covers(path)));
@@ -178,8 +178,8 @@ impl Attempt<'_> {
         for loaded in [None, Some(Scope::everything())].into_iter().skip(is_repair.into()) {
             let manifest = self.fetch_manifest(version, loaded.clone()).await?;
             if loaded.is_none() {
-                let allowance = Allowance::new(&self.share.home, self.appointment);
-                allowance.require_to_record(client, &manifest).await?;
+                let disk_limit = DiskLimit::new(&self.share.home, self.appointment);
+                disk_limit.require_to_record(client, &manifest).await?;
                 self.copy_withdrawals(root).await?;
             }
             self.work(move |it| it.record(&manifest)).await?;
@@ -201,9 +201,9 @@ impl Attempt<'_> {
         let (view, holders) =
             tokio::try_join!(client.share(share.clone()), client.manifest_holders(share.clone()))?;
         let peers = publisher.iter().cloned().chain(holders).collect();
-        let (list, allowance) =
-            (WithdrawnList::of(home, share, &view.creator), Allowance::new(home, self.appointment));
-        list.copy_from_holder(client, peers, (share, root), allowance.room()).await
+        let (list, disk_limit) =
+            (WithdrawnList::of(home, share, &view.creator), DiskLimit::new(home, self.appointment));
+        list.copy_from_holder(client, peers, (share, root), disk_limit.room()).await
     }
 
     /// See [`countdown_content::Library::earlier`] for `loaded`.
@@ -240,10 +240,10 @@ impl Attempt<'_> {
             let places =
                 move |it: &Holding| Ok((it.own.objects(), it.earlier_takes(root, &batch), batch));
             let (objects, takes, mut batch) = self.work(places).await?;
-            let (allowance, wanted) =
-                (Allowance::new(&self.share.home, self.appointment), batch.clone());
+            let (disk_limit, wanted) =
+                (DiskLimit::new(&self.share.home, self.appointment), batch.clone());
             let guard =
-                self.work(move |it| allowance.guard_holes(&it.own.objects(), &wanted)).await?;
+                self.work(move |it| disk_limit.guard_holes(&it.own.objects(), &wanted)).await?;
             let gained = Notify::new();
             let (before, lacked) = (self.bytes_done.load(Relaxed), left);
             let progress = |so_far: &countdown_client::Progress| {

@@ -11,7 +11,7 @@ use countdown_model::{Hash, Refusal, Scope};
 
 use super::pruning::{Pruning, find_granted};
 use super::sweep::{Freed, Granted};
-use crate::allowance::{Allowance, densest_by_hash, without_holes};
+use crate::disk_limit::{DiskLimit, densest_by_hash, without_holes};
 use crate::holding::{Holding, LocalShare};
 use crate::names::Names;
 use crate::permits::Permits;
@@ -188,5 +188,5 @@ fn could_fit(
     let wanted = wanted.saturating_sub(spare.into_values().sum()).saturating_sub(records);
     let disk = rustix::fs::statvfs(&own.store).map_err(|error| local(error.into()))?;
     Ok(wanted <= disk.f_bavail.saturating_mul(disk.f_frsize)
-        && Allowance::new(&share.home, appointment).require(|| wanted).is_ok())
+        && DiskLimit::new(&share.home, appointment).require(|| wanted).is_ok())
 }

@@ -176,15 +176,16 @@ fn holes_that_are_not_there_count_as_they_are_filled() {
     let sponsor =
         countdown_model::consent::Sponsor { name: name.clone(), key, bytes: Some(1 << 20) };
     let home = mirror.share.home.clone();
-    let allowance = crate::allowance::Allowance { home, share: name.clone(), peer: name, sponsor };
+    let disk_limit =
+        crate::disk_limit::DiskLimit { home, share: name.clone(), peer: name, sponsor };
     let mut image = countdown_content::FileEntry { size: 8 << 20, ..entry("image") };
     image.attributes.holes = image.size;
     let (objects, files) = (mirror.open().own.objects(), vec![("image".parse().unwrap(), image)]);
-    allowance.require_to_fetch(&objects, &files).unwrap();
-    let guard = allowance.guard_holes(&objects, &files).unwrap().unwrap();
+    disk_limit.require_to_fetch(&objects, &files).unwrap();
+    let guard = disk_limit.guard_holes(&objects, &files).unwrap().unwrap();
     for (arrived, fits) in [(512 << 10, true), (2 << 20, false)] {
         write(&mirror.object("image").with_extension("part"), &"x".repeat(arrived));
         assert_eq!(guard.check().is_ok(), fits);
-        assert_eq!(allowance.require_to_fetch(&objects, &files).is_ok(), fits);
+        assert_eq!(disk_limit.require_to_fetch(&objects, &files).is_ok(), fits);
     }
 }

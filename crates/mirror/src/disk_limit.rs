@@ -37,14 +37,14 @@ struct Record {
 
 /// The disk that an appointment's owner may take. All that adds to a store or to the library asks it first.
 #[derive(Clone)]
-pub(crate) struct Allowance {
+pub(crate) struct DiskLimit {
     pub home: Home,
     pub share: Name,
     pub peer: Name,
     pub sponsor: Sponsor,
 }
 
-impl Allowance {
+impl DiskLimit {
     pub fn new(home: &Home, appointment: &Appointment) -> Self {
         let Appointment { share, peer, sponsor, .. } = appointment;
         Self {
@@ -82,7 +82,7 @@ impl Allowance {
         let at_worst =
             sparse.iter().map(|it| it.attributes.holes).fold(planned, u64::saturating_add);
         Ok((at_worst > limit).then(|| HoleGuard {
-            allowance: self.clone(),
+            disk_limit: self.clone(),
             objects: objects.into(),
             sparse,
             planned,
@@ -140,7 +140,7 @@ impl Allowance {
 
 /// Only its owner says that a file has holes, and one on a disk that compresses may have none.
 pub(crate) struct HoleGuard {
-    allowance: Allowance,
+    disk_limit: DiskLimit,
     objects: PathBuf,
     sparse: Vec<FileEntry>,
     /// What the owner's copies will take if all the holes are real.
@@ -156,7 +156,7 @@ impl HoleGuard {
                 .max(taken_by(&object))
                 .saturating_sub(without_holes(it))
         };
-        self.allowance.require_within_limit(self.planned, self.sparse.iter().map(excess).sum())
+        self.disk_limit.require_within_limit(self.planned, self.sparse.iter().map(excess).sum())
     }
 }
 
