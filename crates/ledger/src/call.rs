@@ -9,8 +9,6 @@ use countdown_tables::{DeviceRef, Slot};
 
 use crate::state::slices::Cause;
 
-const UNFINISHED: &str = "a large command is being finished; try again";
-
 /// The command being applied: who asked, when, and what it has caused.
 pub struct Call<'a> {
     pub position: Position,
@@ -72,5 +70,14 @@ pub struct Effects {
 
 /// The result of a command that must be sent again, with the same id, until it has another.
 pub fn unfinished() -> Refusal {
-    Refusal::Unavailable(UNFINISHED.into())
+    Refusal::Unfinished
+}
+
+/// Whether a logged `refusal` says that. Format 8 and earlier had only these words for it.
+pub(crate) fn is_unfinished(refusal: &Refusal) -> bool {
+    const UNTIL_FORMAT_8: &str = "a large command is being finished; try again";
+    match refusal {
+        Refusal::Unavailable(words) => words == UNTIL_FORMAT_8,
+        other => *other == Refusal::Unfinished,
+    }
 }

@@ -111,6 +111,12 @@ pub enum Refusal {
     /// No peer holds these paths of this version, so nothing was granted.
     #[error("{0}")]
     Unheld(String),
+    /// Among grantors: the command must be sent again, with the same id, until it has another result.
+    #[error("a large command is being finished; try again")]
+    Unfinished,
+    /// Among grantors: the command came late, so its sender must send it again. It is not logged.
+    #[error("a later command may have overtaken this one")]
+    Overtaken,
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -181,6 +187,8 @@ impl Refusal {
             | Self::StaleRequest
             | Self::Unconfirmed
             | Self::Unheld(_)
+            | Self::Unfinished
+            | Self::Overtaken
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
             Self::Replaced(_) | Self::Pruned(_) | Self::Mixed(_) => Outcome::Replaced,

@@ -65,7 +65,7 @@ pub struct Changes {
 
 /// The leader's result for a command behind a fence. It is not logged, and no caller sees it.
 pub fn overtaken() -> Refusal {
-    Refusal::Unavailable("a later command may have overtaken this one".into())
+    Refusal::Overtaken
 }
 
 impl Fences {

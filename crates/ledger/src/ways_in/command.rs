@@ -7,7 +7,7 @@ use countdown_model::query::AuditAction;
 use countdown_model::writing::{Rights, require_kind};
 use countdown_tables::DeviceRef;
 
-use crate::call::{Call, Effects, unfinished};
+use crate::call::{Call, Effects, is_unfinished, unfinished};
 use crate::capabilities::requests::is_revocable;
 use crate::rules::rights::stranger;
 use crate::state::Ledger;
@@ -85,7 +85,7 @@ impl Ledger {
     pub(crate) fn remember_refusal(&mut self, refused: &Refused) {
         let Refused { position, by, id, ref refusal } = *refused;
         // No sender is told that its command is unfinished. The command is tried again.
-        if let Some(device) = self.first_sent_by(by, id).filter(|_| *refusal != unfinished()) {
+        if let Some(device) = self.first_sent_by(by, id).filter(|_| !is_unfinished(refusal)) {
             self.requests.remember(device, id, position, Err(refusal.clone()));
         }
     }
