@@ -1,0 +1,57 @@
+# Where the lines between crates run
+
+## The problem
+
+Three jobs had no place of their own. Downloads were 38 files inside `client`, beside the verified reads that are the main job. The record and the rule of publishing were inside `content`, beside the proofs. The rest of publishing, with the watch, was in the command, where `serve` imported it from `commands::share`. So a newcomer who opened `client` or `content` to follow a read met mostly other things.
+
+The aim was to move code and change no behaviour. No figure of speed was taken, and none was expected to change.
+
+## Copies on disk
+
+The library's manual promises `capability.download(..)` as a method of `Capability`, and `KeptCopy` in `countdown-client`. Rust allows such a method only in the crate that defines the type. The options were weighed by reading, and only the last was built.
+
+| Option | What it costs |
+|---|---|
+| `copies` above `client`, with an extension trait | Every program that downloads needs a new dependency and an import. `put` needs the copy's record, so it would have to leave `client` too |
+| Rename `client` to `reads`, and make `countdown-client` a facade over both | The method is still a trait's, so programs still need the import. A wrapper type would avoid that, by repeating every method of `Capability` |
+| **`copies` below `client`, reading through a trait** | One trait, `Remote`, of 21 methods |
+
+`Remote` is long, but it is the whole of what a copy asks of the network, which used to be spread over 11 files. It is generic and not `dyn`, so no block pays for a boxed future. `client/src/download` keeps the public methods, and the parts that read the client's own cache of listings or ask the group.
+
+`Inventory` went to `copies`, and the count of reads in flight to `scheduler`, as both sides use them. That count was called `Window`, which means something else here, and is now `InFlight`.
+
+One thing can differ for a program. `KeptCopy`'s methods take `&impl Remote`, so the compiler no longer turns an `&Arc<Capability>` or a `&&Capability` into a `&Capability` there.
+
+## Publishing
+
+The plan was one crate. That cannot be, as it would be a cycle. A download notes what it has fetched in the folder's record, and mirrors and receivers use the record and the excludes. But a publication uses the client, the mirrors' offers and the receiver's batches. So there are two, and the line between them is the network:
+
+```text
+publisher ──▶ receiver, mirror ──▶ client ──▶ copies ──▶ publishing ──▶ content
+```
+
+- `publishing` has the record, the rule, excludes, the guards against a missing disk, and the run that applies them to a folder.
+- `publisher` has the folder's turn, the questions to the owner, the announcement, the watch and deliveries. It shows things through a trait, `Audience`, which the command implements.
+
+The scan, the hashing and the test for a finished file stay in `content`, as a mirror that adopts a folder uses the first two, and the hashing uses the third. The scan knew the excludes, and now asks a trait, `Chooser`. What release 0.5 kept of each folder is read in `content`, since a prune must keep those trees, and is interpreted in `publishing`.
+
+The cost is `content::store`, which makes about 40 inner names of the library public. Making a version reaches deep into the stored format, and that was hidden while both were one crate. The alternative was to leave the run in `content` and move only the record and the rule. Then `content` would depend on `publishing`, and the proofs would still share a crate with it.
+
+`share`'s options are declared twice: for `clap` in the command, and as plain fields in `publisher`. The compiler checks that they agree.
+
+Still out of place: `publisher` words its own notes and refusals, with the names of the command's options. Its `Contents` also serves `grant`.
+
+## Decisions by a message's words
+
+A search for comparisons with a sentence, or with a refusal that holds only text, found two. Grantors knew an unfinished command and an overtaken one by their words. They are now `Refusal::Unfinished` and `Refusal::Overtaken`. Logs of formats 4 to 8 hold the first as a sentence, so replay still knows that sentence, in `is_unfinished`.
+
+A watch still reports "no trouble" as an empty reason. That is stored, and no wording can change it.
+
+## One word, one meaning
+
+| Word | Keeps the meaning | Renamed |
+|---|---|---|
+| Allowance | A line's part of the window | A mirror's `DiskLimit`, a link's `amount_left`, the ledger's `allowed_owners` |
+| Gap | Between a peer's batches | The `interval` between beacons, a `lapse` in the record of contacts, a `Doubt` about a sequence, a version's `omissions` |
+
+These were left, as their files were being changed: a leaf's homes, the grantor's `Homes`, `Allowances` and `Fences`, the gap between checks, and the read-ahead's `Allowance`.
