@@ -44,7 +44,7 @@ impl<'a> Reader<'a> {
         self.array().map(i64::from_le_bytes)
     }
 
-    /// What [`write_text`] appended.
+    /// What `write_text` appended.
     pub fn text(&mut self) -> Result<&'a [u8], Truncated> {
         let length = self.u16()?;
         self.take(length.into())

@@ -26,7 +26,7 @@ impl Library {
         self.bound_version(share, root).map(|version| Catalog(version.into()))
     }
 
-    /// The catalog of a version that [`Self::share_with`] has made, before it is bound.
+    /// The catalog of a version that `share` has made, before it is bound.
     pub fn unbound_catalog(&self, name: &Name, root: Hash) -> Result<Catalog, LibraryError> {
         let share_dir = self.layout.share_dir(name);
         let unusable = |fault| LibraryError::unusable(&share_dir.version(root), fault);

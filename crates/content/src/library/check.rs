@@ -26,7 +26,7 @@ use crate::FileEntry;
 use crate::fault::Fault;
 
 impl Library {
-    /// Whether this device lacks a copy of some file of a version that [`Self::share_with`] has made.
+    /// Whether this device lacks a copy of some file of a version that `share` has made.
     pub fn has_only_part(&self, name: &Name, root: Hash) -> bool {
         let share_dir = self.layout.share_dir(name);
         let open = |root| StoredVersion::open(share_dir.clone(), root).ok();

@@ -51,7 +51,7 @@ impl Sharing<'_> {
     }
 
     /// Makes a version of what `folder` now holds, hashing only what is new, changed or withdrawn.
-    /// An unchanged folder gives the same root again. Publish the version, then [`Library::bind`] it.
+    /// An unchanged folder gives the same root again. Publish the version, then [bind](countdown_content::Library::bind) it.
     ///
     /// `progress` is called often, from many threads. Nothing in `folder` is written. After
     /// [`LibraryError::Unshareable`], the next run need not hash the other files again.

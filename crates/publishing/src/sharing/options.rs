@@ -12,7 +12,7 @@ use super::delivered::Overlay;
 use super::proposal::Publishing;
 use crate::Excludes;
 
-/// How [`crate::Library::share_with`] treats a folder.
+/// How [`crate::Sharing::share_with`] treats a folder.
 #[derive(Clone, Debug, Default)]
 pub struct ShareOptions {
     /// The share's newest version, if it has one.
@@ -39,7 +39,7 @@ pub struct ShareOptions {
     /// they were. Without this they cannot be shared.
     pub watched: Option<Watched>,
     /// How long a file must stay the same where the kernel cannot say that it is finished. A run
-    /// without a watch waits for that. Default: [`crate::DEFAULT_SETTLE`].
+    /// without a watch waits for that. Default: [`countdown_content::DEFAULT_SETTLE`].
     pub settle: Option<Duration>,
     /// Folders and files of this device that no version may hold, under any name.
     pub private: Vec<PathBuf>,

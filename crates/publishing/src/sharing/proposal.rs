@@ -63,7 +63,7 @@ pub struct Publishing {
     /// Whether to publish what only such a text used to keep out.
     pub allows_exposure: bool,
     /// The numbers and roots of the versions that the group remembers. Needed only while the library
-    /// [has bases of release 0.5](Library::has_old_bases), or the folder [an old record](Library::has_old_record).
+    /// [has bases of release 0.5](Sharing::has_old_bases), or the folder [an old record](Sharing::has_old_record).
     pub numbered: Vec<(u64, Hash)>,
     /// The numbers of those that other devices are known to have published.
     pub by_others: BTreeSet<u64>,
@@ -104,7 +104,7 @@ impl Hold {
     }
 }
 
-/// What a version changes. [`Library::note`] it before publishing, and [`Library::confirm`] it after.
+/// What a version changes. [`Sharing::note`] it before publishing, and [`Sharing::confirm`] it after.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proposal {
     pub merge: Merge,
@@ -283,7 +283,7 @@ impl Sharing<'_> {
         head.is_ok_and(|it| it.last.is_some() && it.identity.is_none())
     }
 
-    /// For a share that has ended: drops the bases that the library keeps. The next [`Self::forget`] frees their disk.
+    /// For a share that has ended: drops the bases that the library keeps. The next [forgetting](countdown_content::Library::forget) frees their disk.
     pub fn clear_bases(&self, name: &Name) -> Result<(), LibraryError> {
         let share_dir = self.library.layout().share_dir(name);
         std::fs::remove_dir_all(share_dir.records()).ok();
@@ -292,7 +292,7 @@ impl Sharing<'_> {
 }
 
 impl Proposal {
-    /// For a watch, after [`Library::confirm`].
+    /// For a watch, after [`Sharing::confirm`].
     pub fn keep_record(&self, last: &LastRecord, number: u64) {
         let edits =
             || self.merge.before.clone().into_iter().chain(self.merge.after(number)).collect();
