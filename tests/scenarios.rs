@@ -192,6 +192,39 @@ fn devices_join_and_capabilities_are_made_beside_a_slow_server() {
 }
 
 #[test]
+fn agents_and_servers_get_processes_and_cores_of_their_own() {
+    let bench = Bench::new();
+    let scenario = bench.path("apart.toml");
+    let text = r#"
+        name = "apart"
+        duration_s = 3
+        sites = [{ name = "a" }]
+        grantors = { sites = ["a"] }
+        devices = [{ name = "servers", count = 2, site = "a", own_cores = 1 }, { name = "farm", count = 2, site = "a" }]
+        files = [{ name = "reel", shots = 4, size_kib = [[64, 1]], on = "servers" }]
+        caps = [
+          { name = "show", holder = "farm" },
+          { name = "job", parent = "show", count = 2, budget_x = 2.0 },
+          { name = "rogue", budget_x = 2.0 },
+        ]
+        agents = [
+          { name = "jobs", count = 2, on = "farm", caps = "job", rate = [40, 40], read_kib = [[4, 1]], job_s = 1, confirms = true, processes = 2 },
+          { name = "rogue", on = "farm", caps = "rogue", rate = [40, 40], read_kib = [[4, 1]], tricks = ["stray"] },
+        ]
+        [pass]
+        checks = ["count_bound", "bytes_match", "scope_holds"]
+    "#;
+    fs::write(&scenario, text).unwrap();
+    let output = bench.lab("run", &scenario).output().unwrap();
+    bench.sound_report(&output);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("in 4 lab processes"), "{output:?}");
+
+    fs::write(&scenario, text.replace("own_cores = 1", "own_cores = 5000")).unwrap();
+    let output = bench.lab("run", &scenario).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("leaves no core"), "{output:?}");
+}
+
+#[test]
 fn on_demand_mirrors_start_empty_and_outlast_a_crash() {
     let bench = Bench::new();
     let scenario = bench.path("mirrors.toml");

@@ -57,3 +57,6 @@ fn micros(seconds: f64) -> Micros {
 
 /// A read that waits this long is late.
 const LATE: Micros = 200_000;
+
+/// The targets on waits are for reads up to this size.
+const SMALL_KIB: u32 = 64;

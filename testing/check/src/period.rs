@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::plan::DeviceIndex;
 use crate::record::Work;
 use crate::scenario::Plain;
-use crate::summary::SMALL_KIB;
-use crate::{Histogram, LATE, Micros, Plan, SECOND, micros};
+use crate::{Histogram, LATE, Micros, Plan, SECOND, SMALL_KIB, micros};
 
 /// A part of the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

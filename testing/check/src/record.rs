@@ -14,8 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::period::{Period, Tally};
 use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node, PlannedRead};
 use crate::scenario::Plain;
-use crate::summary::SMALL_KIB;
-use crate::{Histogram, LATE, Micros, NEVER, Plan, Stages, Strains, Versions};
+use crate::{Histogram, LATE, Micros, NEVER, Plan, SMALL_KIB, Stages, Strains, Versions};
 
 /// Everything that one machine saw, in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +43,8 @@ pub struct Record {
     pub strains: Strains,
     /// How late the generator took up each scheduled read after the warm-up.
     pub lateness: Histogram,
+    /// Scheduled reads that were missed and never sent, as their agents had too many open.
+    pub unsent: u64,
     /// Pings from serving peers' places to the leader, after the warm-up.
     pub round_trips: Histogram,
     /// Small durable writes on the grantors' disks, after the warm-up.
@@ -59,6 +60,7 @@ pub struct Record {
 pub struct ControlWaits {
     pub(crate) small: Histogram,
     pub(crate) large: Histogram,
+    pub(crate) after_first_burst: Histogram,
     /// The part of the schedule that was timed.
     pub timed: Range<Micros>,
     /// The reads that were late or missed, by their agent, scheduled time and offset.
@@ -296,6 +298,7 @@ impl Record {
         self.cpu += other.cpu;
         self.strains.absorb(other.strains);
         self.lateness.merge(&other.lateness);
+        self.unsent += other.unsent;
         self.round_trips.merge(&other.round_trips);
         self.syncs.merge(&other.syncs);
         self.clock_error = self.clock_error.max(other.clock_error);
@@ -331,6 +334,15 @@ impl ControlWaits {
         }
     }
 
+    /// Records the same again for a read that is not in its agent's first burst under a capability.
+    pub fn add_after_first_burst(&mut self, read: &PlannedRead, wait: Option<Micros>) {
+        match wait {
+            _ if read.length > SMALL_KIB << 10 => {}
+            Some(wait) => self.after_first_burst.add(wait, 1),
+            None => self.after_first_burst.add_misses(1),
+        }
+    }
+
     /// Records the same in each second and phase that lies wholly within [`Self::timed`].
     pub fn add_to_periods(
         &mut self,
@@ -359,6 +371,7 @@ impl ControlWaits {
     pub fn merge(&mut self, other: &Self) {
         self.small.merge(&other.small);
         self.large.merge(&other.large);
+        self.after_first_burst.merge(&other.after_first_burst);
         if self.timed.is_empty() {
             self.timed = other.timed.clone();
         }

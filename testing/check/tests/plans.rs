@@ -56,7 +56,7 @@ fn every_scenario_of_the_repository_can_be_planned_at_both_sizes() {
                 let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap(), size);
                 let plan =
                     scenario.and_then(Plan::draw).unwrap_or_else(|e| panic!("{path:?}: {e}"));
-                assert_eq!(plan.gaps, [""; 0], "{path:?}");
+                assert_eq!([&plan.gaps[..], &plan.unplayable].concat(), [""; 0], "{path:?}");
                 assert!(plan.machines.len() <= 1_000, "{path:?}");
                 assert!(plan.caps.iter().all(|cap| plan.scope(&cap.shots).is_ok()), "{path:?}");
             }
@@ -81,7 +81,7 @@ fn the_ladder_fits_its_machines_at_every_step() {
         assert_eq!(at(1.0).devices.iter().map(|it| it.count).sum::<u32>() / 10, 3_000);
         assert!(at(1.0).caps.iter().map(|it| it.count).sum::<u32>() >= 1_000_000);
         let plan = Plan::draw(at(0.03)).unwrap();
-        assert_eq!(plan.gaps, [""; 0]);
+        assert_eq!([&plan.gaps[..], &plan.unplayable].concat(), [""; 0]);
         Fault::parse_list(&plan, faults).unwrap();
     }
     let typo =

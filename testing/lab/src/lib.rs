@@ -29,7 +29,7 @@ const TROUBLE: u8 = 2;
 #[command(name = "countdown-lab", version)]
 enum Command {
     Run(run::Args),
-    /// List the machines that a scenario needs
+    /// List the machines that a scenario needs, or refuse one that cannot be played as written
     Plan(verdict::Story),
     Hash(run::shelf::Args),
     Reduce(verdict::ReduceArgs),

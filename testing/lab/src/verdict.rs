@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use countdown_check::record::Fault;
 use countdown_check::{Plan, Record, Report, Scenario, Size, Summary};
 
@@ -110,6 +110,7 @@ impl Story {
 /// Prints what a scenario needs: a line for each machine, in the order of `--hosts`.
 pub fn describe(story: &Story) -> Result<()> {
     let plan = story.plan()?;
+    ensure!(plan.unplayable.is_empty(), "{}: {}", story.file.display(), plan.unplayable.join("; "));
     let mut tenants = vec![(0, "", 0); plan.machines.len()];
     let grantors = plan.grantors.iter().map(|it| (it.machine, it.site, "grantors"));
     let group = |index: usize| plan.scenario.devices[index].name.as_str();

@@ -76,6 +76,12 @@ impl Run<'_> {
             ("times the plain p99", marks.times_plain_p99, times_plain(|it| it.p99)),
             ("times the plain p99.9", marks.times_plain_p999, times_plain(|it| it.p999)),
             ("ms at p99 for a new job", marks.new_job_p99_ms, figures.new_job_ms.p99),
+            ("ms at p99 for a job's start", marks.job_start_p99_ms, figures.job_start_ms.p99),
+            (
+                "times the plain p99 after each first burst",
+                marks.after_first_burst_times_plain_p99,
+                figures.times_control_after_first_burst.map_or(f64::INFINITY, |it| it.p99),
+            ),
             ("ms at p99 in the slowest group", marks.group_p99_ms, slowest),
             ("ms at p99 in the first second", marks.first_second_p99_ms, first_second),
             ("ms for a refill at p99", marks.refill_p99_ms, figures.refills.p99_ms),

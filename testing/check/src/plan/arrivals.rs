@@ -31,6 +31,9 @@ impl Plan {
         let mut dealt: BTreeMap<Vec<u32>, Vec<usize>> = BTreeMap::new();
         for (index, group) in self.scenario.agents.iter().enumerate() {
             let caps = self.caps_in(&group.caps);
+            if micros(group.start_s) >= self.duration {
+                self.unplayable.push(format!("agents[{index}] start after the load's end"));
+            }
             let mut random = Random::new(self.scenario.seed, "agents", index as u64);
             let sharing = dealt.entry(self.devices_in(&group.on)).or_default();
             for number in 0..group.count as usize {

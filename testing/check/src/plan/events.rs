@@ -59,7 +59,8 @@ impl Plan {
             }
         }
         let unused = (0..rules.len()).filter(|rule| all.iter().all(|other| other.rule != *rule));
-        self.gaps.extend(unused.map(|rule| format!("events[{rule}] never falls within the load")));
+        self.unplayable
+            .extend(unused.map(|rule| format!("events[{rule}] never falls within the load")));
         all.sort_by_key(|occurrence| occurrence.at);
         all
     }

@@ -119,7 +119,8 @@ impl Plan {
                 });
             }
             if most > stores.len() {
-                self.gaps.push(format!("{place} asks for more copies than there are devices"));
+                self.unplayable
+                    .push(format!("{place} asks for more copies than there are devices"));
             }
         }
         Ok(())

@@ -55,6 +55,8 @@ pub struct Plan {
     pub events: Vec<Event>,
     /// What the plan could not honour exactly.
     pub gaps: Vec<String>,
+    /// What the scenario asks for and cannot have. A run leaves it out, and reports it as a gap.
+    pub unplayable: Vec<String>,
 }
 
 /// A grantor or a device.
@@ -253,6 +255,7 @@ impl Plan {
             agents: Vec::new(),
             events: Vec::new(),
             gaps: Vec::new(),
+            unplayable: Vec::new(),
         };
         plan.draw_devices()?;
         plan.draw_files()?;

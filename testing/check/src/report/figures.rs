@@ -10,8 +10,8 @@ use super::periods::{PeriodFigures, Server, periods};
 use super::refills::{Refills, refills};
 use super::time::{Stretch, stretches_of};
 use crate::checks::Run;
-use crate::summary::{Count, SIZE_CLASSES, SMALL_KIB, Wait, bin_width};
-use crate::{Histogram, Micros, SECOND};
+use crate::summary::{Count, SIZE_CLASSES, Wait, bin_width};
+use crate::{Histogram, Micros, SECOND, SMALL_KIB};
 
 /// Every figure. Waits run from the scheduled instant to the last verified byte.
 #[derive(Clone, Debug, Serialize)]
@@ -44,6 +44,12 @@ pub struct Figures {
     /// The first burst under each job that began after the warm-up, from when it was due or, if
     /// that is later, when the job's capability was made.
     pub new_job_ms: Quantiles,
+    /// The same, with the time from the call to `delegate` until the capability was made.
+    pub job_start_ms: Quantiles,
+    /// Reads up to 64 KiB, but for each agent's first burst under a capability.
+    pub after_first_burst_ms: Quantiles,
+    pub control_after_first_burst_ms: Option<Quantiles>,
+    pub times_control_after_first_burst: Option<Ratios>,
     /// Reads in the first second of agents that start in step, warm-up or not.
     pub first_second_ms: Option<Quantiles>,
     pub generator_late_ms: Quantiles,
@@ -164,6 +170,8 @@ impl Figures {
         let if_any = |kinds: &[Wait]| Some(of(kinds)).filter(|waits| waits.count > 0);
         let plain = if_any(&[Wait::ControlSmall, Wait::ControlLarge]);
         let plain_small = if_any(&[Wait::ControlSmall]);
+        let (later, plain_later) =
+            (of(&[Wait::AfterFirstBurst]), if_any(&[Wait::ControlAfterFirstBurst]));
         let groups = plan.scenario.agents.iter().enumerate();
         let groups = groups.map(|(at, group)| {
             (group.name.clone(), of(&[Wait::Group(at), Wait::GroupSettling(at)]))
@@ -217,6 +225,10 @@ impl Figures {
             worst_second: worst_second(run),
             first_read_ms: Quantiles::of(&totals.waits(|wait| matches!(wait, Wait::FirstRead(_)))),
             new_job_ms: of(&[Wait::NewJob]),
+            job_start_ms: of(&[Wait::JobStart]),
+            after_first_burst_ms: later,
+            control_after_first_burst_ms: plain_later,
+            times_control_after_first_burst: plain_later.map(|plain| later.over(plain)),
             generator_late_ms: of(&[Wait::Lateness]),
             first_second_ms: if_any(&[Wait::FirstSecond]),
             round_trip_ms: of(&[Wait::RoundTrip]),

@@ -26,6 +26,7 @@ pub use time::{Cores, Finished, Laggard, ReadStages, SlowServer, Stretch, Use};
 use crate::checks::Run;
 use crate::record::Fault;
 use crate::scenario::{Check, Sight, Size};
+use crate::summary::Count;
 use crate::{Error, Plan, Summary};
 
 const SAFETY: [Check; 8] = [
@@ -161,12 +162,16 @@ impl Report {
 }
 
 fn gaps(run: &Run) -> Vec<String> {
-    let mut gaps = run.plan.gaps.clone();
+    let mut gaps = [&run.plan.unplayable[..], &run.plan.gaps].concat();
     gaps.extend(run.parts.iter().flat_map(|part| part.gaps.clone()));
     let all = run.revocations.values().flatten();
     let unanswered = all.filter(|(_, revocation)| revocation.acknowledged.is_none()).count();
     if unanswered > 0 {
         gaps.push(format!("{unanswered} revocations were never acknowledged"));
+    }
+    let unsent = run.totals.count(Count::Unsent);
+    if unsent > 0 {
+        gaps.push(format!("{unsent} reads were missed unsent, as their agents had too many open"));
     }
     let mut seen = std::collections::BTreeSet::new();
     gaps.retain(|gap| seen.insert(gap.clone()));

@@ -96,6 +96,8 @@ fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
         ("round trip r", figures.round_trip_ms),
         ("durable write f", figures.sync_ms),
         ("first reads of new jobs", figures.new_job_ms),
+        ("the same from the call to delegate", figures.job_start_ms),
+        ("after each first burst", figures.after_first_burst_ms),
         ("revocations", figures.revoke_wait_ms),
     ];
     let first_second = figures.first_second_ms.map(|waits| ("first second in step", waits));
@@ -117,6 +119,11 @@ fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
             ", up to 64 KiB",
             figures.control_wait_ms_up_to_64_kib,
             figures.times_control_up_to_64_kib,
+        ),
+        (
+            ", after each first burst",
+            figures.control_after_first_burst_ms,
+            figures.times_control_after_first_burst,
         ),
         ("", figures.control_wait_ms, figures.times_control),
     ];

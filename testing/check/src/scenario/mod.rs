@@ -85,6 +85,8 @@ pub struct Grantors {
     /// The leader appoints mergers at any load, and even if a cut strikes peers.
     #[serde(default)]
     pub always_merge: bool,
+    /// On one machine, they share this many cores that nothing else uses.
+    pub own_cores: Option<NonZeroU32>,
 }
 
 /// Devices that are alike.
@@ -114,6 +116,8 @@ pub struct DeviceGroup {
     /// Readers reach them only through a relay.
     #[serde(default)]
     pub behind_router: bool,
+    /// On one machine, their `serve` processes share this many cores that nothing else uses.
+    pub own_cores: Option<NonZeroU32>,
 }
 
 /// A set of files.
@@ -192,6 +196,13 @@ pub struct AgentGroup {
     pub tricks: Vec<Trick>,
     #[serde(default)]
     pub split: u32,
+    /// Each job is delegated as `Client::delegate` does it, with a name and a confirmation.
+    #[serde(default)]
+    pub confirms: bool,
+    /// They run in this many lab processes that have no other agents.
+    pub processes: Option<NonZeroU32>,
+    /// On one machine, those processes share this many cores that nothing else uses.
+    pub own_cores: Option<NonZeroU32>,
 }
 
 /// Something that happens during the load, once or repeatedly.
@@ -277,6 +288,8 @@ pub struct Marks {
     pub times_plain_p999: Option<f64>,
     /// For the first burst under a job that begins during the load.
     pub new_job_p99_ms: Option<f64>,
+    pub job_start_p99_ms: Option<f64>,
+    pub after_first_burst_times_plain_p99: Option<f64>,
     /// For each group of agents.
     pub group_p99_ms: Option<f64>,
     /// For the first second of agents that start in step.

@@ -148,6 +148,7 @@ impl Scenario {
             place.length("run", group.run)?;
             let splits = group.tricks.contains(&Trick::Split);
             place.needs(splits == (group.split > 0), "split", "goes with the trick `split`")?;
+            place.needs(!group.confirms || group.job_s.is_some(), "confirms", "goes with job_s")?;
             if let Some(job) = group.job_s {
                 place.needs(job >= 0.001, "job_s", "must be at least 0.001")?;
                 let mut parents = self.caps.iter().flat_map(|c| &c.parent).flat_map(|p| &p.0);

@@ -18,14 +18,12 @@ use crate::period::{Period, Tally};
 use crate::plan::CapIndex;
 use crate::record::{Cpu, Delegation, Errand, Office, Probe, Revocation};
 use crate::world::World;
-use crate::{Error, Histogram, Micros, Plan, SECOND, Strains, Versions, random};
+use crate::{Error, Histogram, Micros, Plan, SECOND, SMALL_KIB, Strains, Versions, random};
 
 /// Magic and format version.
 const HEADER: &[u8] = b"countdown-summary\x00\x06";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
-/// The targets on waits are for reads up to this size.
-pub(crate) const SMALL_KIB: u32 = 64;
 /// Upper ends of the classes of read sizes, in KiB.
 pub(crate) const SIZE_CLASSES: [u32; 5] = [4, 32, SMALL_KIB, 256, u32::MAX];
 
@@ -159,6 +157,7 @@ pub(crate) enum Count {
     CorruptAsked,
     Probes,
     WarmupMisses,
+    Unsent,
     /// These and the rest leave out the warm-up.
     SteadyReads,
     SteadyBytes,
@@ -207,6 +206,10 @@ pub(crate) enum Wait {
     FirstRead(Gate),
     /// The first burst under a job that began during the load, from when its capability was made.
     NewJob,
+    /// The same, with the time that its delegation took.
+    JobStart,
+    /// Entitled reads up to [`SMALL_KIB`], but for each agent's first burst under a capability.
+    AfterFirstBurst,
     /// Entitled reads in the first second of agents that start in step, warm-up or not.
     FirstSecond,
     Lateness,
@@ -215,6 +218,7 @@ pub(crate) enum Wait {
     /// Reads from plain range servers, up to [`SMALL_KIB`] and over.
     ControlSmall,
     ControlLarge,
+    ControlAfterFirstBurst,
 }
 
 /// How a refill came.

@@ -140,6 +140,7 @@ impl<'a> Reducer<'a> {
         seconds.for_each(|(_, tally)| tally.coarsen());
         self.totals.add(Count::Requests, self.record.reads.len() as u64);
         self.totals.add(Count::Probes, self.record.probes.len() as u64);
+        self.totals.add(Count::Unsent, self.record.unsent);
         self.totals.cpu = self.record.cpu;
         self.totals.offices = self.record.offices.clone();
         self.totals.errands = self.record.errands.clone();
@@ -148,6 +149,8 @@ impl<'a> Reducer<'a> {
         self.totals.wait_mut(Wait::Sync).merge(&self.record.syncs);
         self.totals.wait_mut(Wait::ControlSmall).merge(&self.record.control.small);
         self.totals.wait_mut(Wait::ControlLarge).merge(&self.record.control.large);
+        let after_first_burst = &self.record.control.after_first_burst;
+        self.totals.wait_mut(Wait::ControlAfterFirstBurst).merge(after_first_burst);
         for bin in self.totals.bins.values_mut() {
             (bin.waits, bin.refill_waits) = (bin.waits.coarse(), bin.refill_waits.coarse());
         }

@@ -6,12 +6,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::SMALL_KIB;
 use crate::period::Period;
 use crate::plan::DeviceIndex;
 use crate::record::Read;
 use crate::stages::Breakdown;
-use crate::{Micros, Plan};
+use crate::{Micros, Plan, SMALL_KIB};
 
 /// A summary names so many of the peers that served its slowest reads.
 const SLOW_PEERS: usize = 16;

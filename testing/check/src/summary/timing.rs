@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::reduce::{Fate, Reducer};
 use super::{Bin, Count, Gate, Leaf, Miss, SIZE_CLASSES, Via, Wait, bin_width, is_accountable};
 use crate::plan::DeviceIndex;
-use crate::record::{Answer, FaultKind, Read, RefillSample};
+use crate::record::{Answer, Delegation, FaultKind, Read, RefillSample};
 use crate::world::Span;
-use crate::{Histogram, Micros, SECOND};
+use crate::{Histogram, Micros, SECOND, SMALL_KIB};
 
 /// A read that waits this long near a fault counts as disturbed by it.
 const DISTURBED: Micros = 100_000;
@@ -16,7 +16,7 @@ impl<'a> Reducer<'a> {
     /// `reads` are all those of `leaf`, by time of sending.
     pub(super) fn time_reads(&mut self, leaf: &mut Leaf, fate: Fate, reads: &[&'a Read]) {
         let last_served = reads.iter().rfind(|read| read.answer.units() > 0).map(|read| read.sent);
-        let made = self.record.delegations.iter().find(|it| it.cap == leaf.cap).map(|it| it.made);
+        let made = self.record.delegations.iter().find(|it| it.cap == leaf.cap);
         // When each agent's first read was due.
         let mut starts = BTreeMap::new();
         for (agent, read) in reads.iter().filter_map(|read| Some((read.agent?, read))) {
@@ -57,9 +57,7 @@ impl<'a> Reducer<'a> {
             }
             if self.world.runs(reader, span) && self.has_peer(reader, read, span) {
                 self.time_entitled(leaf, agent, read, span, first);
-                if let Some(made) = made.filter(|_| read.scheduled == starts[&agent]) {
-                    self.time_new_job(read, made);
-                }
+                self.time_in_job(read, made, read.scheduled == starts[&agent]);
             }
         }
     }
@@ -178,13 +176,21 @@ impl<'a> Reducer<'a> {
         }
     }
 
-    fn time_new_job(&mut self, read: &Read, made: Micros) {
-        if read.scheduled >= self.plan.warmup {
-            let (miss, waits) = (self.miss(read), self.totals.wait_mut(Wait::NewJob));
-            match miss {
-                Some(_) => waits.add_misses(1),
-                None => waits.add(read.ended.saturating_sub(read.scheduled.max(made)), 1),
-            }
+    fn time_in_job(&mut self, read: &Read, job: Option<&Delegation>, is_first_burst: bool) {
+        if read.scheduled < self.plan.warmup {
+            return;
+        }
+        let miss = self.miss(read);
+        let mut add = |kind, wait| match miss {
+            Some(_) => self.totals.wait_mut(kind).add_misses(1),
+            None => self.totals.wait_mut(kind).add(wait, 1),
+        };
+        if let (true, Some(job)) = (is_first_burst, job) {
+            let wait = read.ended.saturating_sub(read.scheduled.max(job.made));
+            add(Wait::NewJob, wait);
+            add(Wait::JobStart, wait + job.made.saturating_sub(job.sent));
+        } else if !is_first_burst && read.length <= SMALL_KIB << 10 {
+            add(Wait::AfterFirstBurst, read.ended.saturating_sub(read.scheduled));
         }
     }
 

@@ -4,13 +4,25 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// At least one core, sorted and without repeats.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cores(Vec<usize>);
 
 impl Cores {
+    /// Those that the calling thread may run on.
+    pub fn allowed() -> Result<Self> {
+        let set = sched_getaffinity(None)?;
+        Ok(Self((0..CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).collect()))
+    }
+
+    /// Takes the last `count` away, unless that would leave none.
+    pub fn split_off(&mut self, count: usize) -> Option<Self> {
+        let kept = self.count().checked_sub(count).filter(|kept| *kept > 0)?;
+        Some(Self(self.0.split_off(kept)))
+    }
+
     pub fn count(&self) -> usize {
         self.0.len()
     }

@@ -1,13 +1,13 @@
-//! Plays each agent's schedule in an open loop: a slow answer never delays the next read.
+//! Plays each agent's schedule against the product.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
+use countdown_check::Micros;
 use countdown_check::plan::{Lurk, PlannedRead};
-use countdown_check::{Histogram, Micros};
 
-use super::layout::is_in_crowd;
+use super::pace::{Pace, Room};
 use super::part::Part;
 use super::reader::Reader;
 use super::tricks::Tricks;
@@ -17,7 +17,7 @@ impl Part {
     /// Agents that use one key on one device share a client, unless they are hostile.
     pub fn start_agents(&'static self) -> Result<()> {
         let mut shared = BTreeMap::new();
-        let mut jobs = BTreeSet::new();
+        let mut jobs = BTreeMap::new();
         for index in self.agents() {
             let agent = &self.plan.agents[index as usize];
             let (node, keyholder) =
@@ -31,13 +31,14 @@ impl Part {
                 let lead = Micros::from(lead) * 1_000;
                 self.spawn_open(self.announce(index, lead, reader.clone(), Alarm::new()?));
             }
-            let alarm = if is_in_crowd(&self.plan, index) { Alarm::Shared } else { Alarm::new()? };
-            self.spawn_open(self.play_agent(index, reader, alarm));
-            jobs.extend(&agent.caps[1..]);
+            let pace = Pace::of(&self.plan, index, self.clock())?;
+            self.spawn_open(self.play_agent(index, reader, pace));
+            let confirms = self.plan.agent_group(index).confirms;
+            jobs.extend(agent.caps[1..].iter().map(|cap| (*cap, confirms)));
         }
-        for cap in jobs {
+        for (cap, confirms) in jobs {
             if let Some(job) = self.plan.caps[cap as usize].job {
-                self.spawn_open(self.play_job(cap, job));
+                self.spawn_open(self.play_job(cap, job, confirms));
             }
         }
         Ok(())
@@ -47,30 +48,36 @@ impl Part {
         &'static self,
         index: u32,
         reader: Arc<Reader>,
-        mut alarm: Alarm,
+        mut pace: Pace,
     ) -> Result<()> {
-        let (clock, agent) = (self.clock(), &self.plan.agents[index as usize]);
         let tricks = Tricks::of(self, index, reader.clone());
-        let (mut lurk, mut lateness) = (agent.lurk, Histogram::default());
+        let (mut lurk, mut unsent) = (self.plan.agents[index as usize].lurk, 0);
         for read in self.plan.reads(index) {
             if let Some(Lurk { silent_from, primes }) = &mut lurk
                 && read.at >= *silent_from
                 && std::mem::take(primes)
             {
-                alarm.sleep_until(clock.instant(*silent_from)).await?;
+                pace.sleep_until(*silent_from).await?;
                 for priming in self.plan.priming_reads(read.cap, *silent_from) {
-                    self.send(&reader, None, priming, None);
+                    let reader = reader.clone();
+                    self.open.spawn(async move { reader.read(None, priming, None).await });
                 }
             }
-            alarm.sleep_until(clock.instant(read.at)).await?;
-            if read.at >= self.plan.warmup {
-                lateness.add(clock.now().saturating_sub(read.at), 1);
-            }
+            let Some(room) = pace.wait_for(&read).await? else {
+                reader.miss(Some(index), &read, None);
+                unsent += 1;
+                continue;
+            };
             if lurk.is_none_or(|lurk| read.at < lurk.silent_from) || self.is_told(read.cap) {
-                self.send(&reader, Some(index), read, tricks.clone());
+                self.send(reader.clone(), index, read, tricks.clone(), room);
             }
         }
-        self.record.lock().lateness.merge(&lateness);
+        let mut record = self.record.lock();
+        // On cores of their own, agents are late only for their client's work, which is to be judged.
+        if self.seats.own(self.layout.parts[self.id.host][self.id.number]).is_none() {
+            record.lateness.merge(&pace.lateness);
+        }
+        record.unsent += unsent;
         Ok(())
     }
 
@@ -94,15 +101,20 @@ impl Part {
 
     fn send(
         &self,
-        reader: &Arc<Reader>,
-        agent: Option<u32>,
+        reader: Arc<Reader>,
+        agent: u32,
         read: PlannedRead,
         tricks: Option<Arc<Tricks>>,
+        room: Room,
     ) {
-        let reader = reader.clone();
         match tricks {
-            None => drop(self.open.spawn(async move { reader.read(agent, read, None).await })),
-            Some(tricks) => drop(self.open.spawn(async move { tricks.read(agent, read).await })),
+            None => drop(self.open.spawn(async move {
+                reader.read(Some(agent), read, None).await;
+                drop(room);
+            })),
+            Some(tricks) => {
+                drop(self.open.spawn(async move { tricks.read(Some(agent), read).await }))
+            }
         }
     }
 }

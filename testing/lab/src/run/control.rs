@@ -15,7 +15,7 @@ use anyhow::Result;
 use countdown_check::plan::{DeviceIndex, PlainRoutes, PlannedRead};
 use countdown_check::record::ControlWaits;
 use countdown_check::scenario::Plain;
-use countdown_check::{Micros, SECOND};
+use countdown_check::{Micros, Plan, SECOND};
 use countdown_model::CapId;
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
@@ -29,11 +29,12 @@ use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
 use super::layout::{Duty, listening_for};
+use super::pace::Pace;
 use super::part::Part;
 use super::pipe::Pipe;
 use super::plain::{self, Files};
 use super::{slowing, stock};
-use crate::host::clock::{Alarm, Clock};
+use crate::host::clock::Clock;
 use crate::host::process::Process;
 use crate::net::addresses::vacated;
 
@@ -78,7 +79,8 @@ pub async fn listen(part: &'static Part) -> Result<Servers> {
         if place.duty == Duty::Process {
             let threads = part.plan.device_group(device).cores;
             let seed = part.plan.scenario.seed;
-            let launch = plain::launch(seed, &place.name, address, &folder, threads)?;
+            let mut launch = plain::launch(seed, &place.name, address, &folder, threads)?;
+            launch.cores = part.seats.of_device(&part.plan, device);
             processes.push((device, launch.start()?));
         } else {
             let listener = part.network(node, node).listen(&address.to_string()).await?;
@@ -133,11 +135,22 @@ async fn read(part: &'static Part, run: &Run, clock: Clock) -> Result<ControlWai
         let fetcher = fetchers.entry(node).or_insert_with(|| Arc::new(new())).clone();
         let open = open.clone();
         agents.push(tokio::spawn(async move {
-            let mut alarm = Alarm::new()?;
+            let (mut pace, mut first) = (Pace::of(&part.plan, agent, clock)?, None);
             let reads = part.plan.reads(agent).take_while(|read| read.at < end);
-            for read in reads.filter(|read| !read.stray && read.at >= start) {
-                alarm.sleep_until(clock.instant(read.at)).await?;
-                open.spawn(fetcher.clone().fetch(part, clock, agent, read));
+            for read in reads.filter(|read| !read.stray) {
+                if first.is_none_or(|(cap, _)| cap != read.cap) {
+                    first = Some((read.cap, read.at));
+                }
+                if read.at < start {
+                    continue;
+                }
+                let is_first_burst = first == Some((read.cap, read.at));
+                let (fetcher, room) = (fetcher.clone(), pace.wait_for(&read).await?);
+                open.spawn(async move {
+                    let is_served = room.is_some() && fetcher.fetch(part, clock, agent, read).await;
+                    let wait = is_served.then(|| clock.now().saturating_sub(read.at));
+                    fetcher.record(&part.plan, agent, &read, wait, is_first_burst);
+                });
             }
             io::Result::Ok(())
         }));
@@ -150,7 +163,8 @@ async fn read(part: &'static Part, run: &Run, clock: Clock) -> Result<ControlWai
 }
 
 impl Fetcher {
-    async fn fetch(self: Arc<Self>, part: &Part, clock: Clock, agent: u32, read: PlannedRead) {
+    /// Whether it was served in time.
+    async fn fetch(&self, part: &Part, clock: Clock, agent: u32, read: PlannedRead) -> bool {
         let open_reads = |peer| self.pipes.lock().get(&peer).map_or(0, Pipe::open_reads);
         let (peer, file, offset) = self.routes.route(agent, &read, open_reads);
         let open = || {
@@ -168,14 +182,26 @@ impl Fetcher {
         let give_up = clock.instant(read.at + part.plan.give_up);
         let replies =
             tokio::time::timeout_at(give_up.into(), join_all(pieces.collect::<Vec<_>>())).await;
-        let served = replies.is_ok_and(|replies| replies.iter().all(Result::is_ok));
-        let wait = served.then(|| clock.now().saturating_sub(read.at));
-        let (plan, mut waits) = (&part.plan, self.waits.lock());
-        waits.add_to_periods((plan, self.plain), agent, &read, wait);
+        replies.is_ok_and(|replies| replies.iter().all(Result::is_ok))
+    }
+
+    fn record(
+        &self,
+        plan: &Plan,
+        agent: u32,
+        read: &PlannedRead,
+        wait: Option<Micros>,
+        is_first_burst: bool,
+    ) {
+        let mut waits = self.waits.lock();
+        waits.add_to_periods((plan, self.plain), agent, read, wait);
         if read.at >= plan.warmup.max(waits.timed.start)
             && self.plain == plan.scenario.pass.plain[0]
         {
-            waits.add(agent, &read, wait);
+            waits.add(agent, read, wait);
+            if !is_first_burst {
+                waits.add_after_first_burst(read, wait);
+            }
         }
     }
 }

@@ -318,6 +318,7 @@ impl Part {
         let (mut launch, word, threads) = match self.layout.device_at(node) {
             None => {
                 let mut launch = self.cast.grantor(&name, listening_for(place.address));
+                launch.cores = self.seats.grantors.clone();
                 let never = gaps::forbids_mergers(&self.plan, &self.layout);
                 let always = self.plan.scenario.grantors.always_merge;
                 launch.environment.extend(always.then(|| (gaps::MERGERS, "always".into())));
@@ -327,6 +328,7 @@ impl Part {
             Some(device) => {
                 let address = if state.clones % 2 == 1 { place.spare } else { place.address };
                 let mut launch = self.cast.server(&name, listening_for(address), address);
+                launch.cores = self.seats.of_device(&self.plan, device);
                 let (lab, start) = (std::process::id(), state.stats.len());
                 let file = self.cast.folder(&format!("{name}.{lab}.{start}.stats"));
                 launch.arguments.extend(["--stats".into(), file.clone().into()]);

@@ -36,6 +36,13 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
     let conditions = [
         (scenario.grantors.fsync_ms > 0.0, HELD),
         (
+            (0..).zip(&plan.devices).any(|(index, device)| {
+                scenario.devices[device.group].own_cores.is_some()
+                    && layout.places[layout.device(index)].duty != Duty::Process
+            }),
+            "own_cores spared a device that is not a process; an agent's are given in `agents`",
+        ),
+        (
             hosts < plan.machines.len() || (hosts == 1 && scenario.grantors.cores.is_some()),
             "cores were not reserved: `cores` set each process's threads, on shared machines",
         ),

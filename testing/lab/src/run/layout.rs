@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -49,6 +50,17 @@ pub struct PartId {
     pub number: usize,
 }
 
+/// What a part is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Crew {
+    /// Devices, and the agents on them that have no other part.
+    Common,
+    /// One of the processes of the group of agents with this number.
+    Group(usize),
+    /// All other agents with tricks, which must not hold up the honest ones.
+    Hostile,
+}
+
 /// How a node answers others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
@@ -78,8 +90,10 @@ pub struct Place {
 pub struct Layout {
     pub places: Vec<Place>,
     pub grantors: usize,
-    /// How many parts each host runs.
-    pub parts: Vec<usize>,
+    /// For each host, its parts. The first has the grantors.
+    pub parts: Vec<Vec<Crew>>,
+    /// The part that plays each agent.
+    pub agents: Vec<PartId>,
     /// Where progress is reported.
     pub roll: SocketAddr,
 }
@@ -112,10 +126,12 @@ impl Layout {
         let mut layout = Self {
             places,
             grantors: plan.grantors.len(),
-            parts: vec![1; count],
+            parts: vec![Vec::new(); count],
+            agents: Vec::new(),
             roll: hosts.roll(),
         };
         layout.divide_into_parts(plan);
+        layout.place_agents(plan);
         layout.give_addresses(hosts)?;
         Ok(layout)
     }
@@ -152,8 +168,9 @@ impl Layout {
         (0..self.places.len()).filter(is_process)
     }
 
+    /// Hostile agents are not counted: they are owed nothing, so no check rests on when faults strike them.
     pub fn is_one_part(&self) -> bool {
-        self.parts == [1]
+        self.parts.iter().flatten().filter(|crew| **crew != Crew::Hostile).count() == 1
     }
 
     /// The scenario's network, with no fault in force.
@@ -204,27 +221,50 @@ impl Layout {
         let mut crowd_reads = vec![0.0; self.parts.len()];
         for (index, agent) in (0..).zip(&plan.agents) {
             let here = self.places[self.device(agent.device)].part.host;
-            if is_in_crowd(plan, index) {
+            let is_common = crew_of(plan, index) == Crew::Common;
+            if is_common && is_in_crowd(plan, index) {
                 crowd_reads[here] += agent.reads as f64 * 1e6 / plan.duration as f64;
             }
             // Its timer, and its client's link to the grantors.
-            totals[here] += 2.0;
+            totals[here] += if is_common { 2.0 } else { 0.0 };
             for (peer, chance) in likely_peers(plan, index) {
                 let peer = &self.places[self.device(peer)];
-                totals[here] += chance;
+                totals[here] += if is_common { chance } else { 0.0 };
                 totals[peer.part.host] += if peer.duty == Duty::Inline { chance } else { 0.0 };
             }
         }
         let parts = |(sockets, reads): (f64, f64)| {
             let by_reads = (reads / CROWD_READS_PER_PART).ceil() as usize;
-            (sockets as usize).div_ceil(SOCKETS_PER_PART).max(by_reads).max(1)
+            vec![Crew::Common; (sockets as usize).div_ceil(SOCKETS_PER_PART).max(by_reads).max(1)]
         };
         self.parts = totals.into_iter().zip(crowd_reads).map(parts).collect();
         let mut dealt = vec![0; self.parts.len()];
         for place in &mut self.places[self.grantors + 1..] {
             let host = place.part.host;
-            place.part.number = dealt[host] % self.parts[host];
+            place.part.number = dealt[host] % self.parts[host].len();
             dealt[host] += 1;
+        }
+    }
+
+    /// A crew's devices are dealt over its parts, so that agents on one device can share a client.
+    fn place_agents(&mut self, plan: &Plan) {
+        let (mut dealt, mut placed, mut numbers) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for (index, agent) in (0..).zip(&plan.agents) {
+            let (mut part, crew) =
+                (self.places[self.device(agent.device)].part, crew_of(plan, index));
+            if crew != Crew::Common {
+                let processes = plan.agent_group(index).processes.map_or(1, NonZero::get);
+                let turn = *placed.entry((crew, agent.device)).or_insert_with(|| {
+                    let dealt = dealt.entry((part.host, crew)).or_insert(0);
+                    std::mem::replace(dealt, *dealt + 1) % processes
+                });
+                part.number = *numbers.entry((part.host, crew, turn)).or_insert_with(|| {
+                    self.parts[part.host].push(crew);
+                    self.parts[part.host].len() - 1
+                });
+            }
+            self.agents.push(part);
         }
     }
 
@@ -253,6 +293,17 @@ impl Layout {
             place.spare = (place.address.ip(), place.address.port() + 1).into();
         }
         Ok(())
+    }
+}
+
+fn crew_of(plan: &Plan, agent: u32) -> Crew {
+    let group = plan.agent_group(agent);
+    if group.processes.or(group.own_cores).is_some() {
+        Crew::Group(plan.agents[agent as usize].group)
+    } else if group.tricks.is_empty() {
+        Crew::Common
+    } else {
+        Crew::Hostile
     }
 }
 

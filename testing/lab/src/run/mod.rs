@@ -12,6 +12,7 @@ mod gaps;
 mod gauges;
 mod latecomers;
 mod layout;
+mod pace;
 mod part;
 mod pipe;
 pub mod plain;
@@ -20,6 +21,7 @@ mod reader;
 mod relays;
 mod revoke;
 mod samples;
+mod seats;
 mod setup;
 pub mod shelf;
 mod slowing;
@@ -40,10 +42,14 @@ use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND, SetUp, Step, 
 use futures::future::{try_join, try_join_all};
 use serde::de::DeserializeOwned;
 
-use self::layout::{Hosts, Layout, MEETING_PORT, PROBE_PORT, PartId, ROLL_PORT, listening_for};
+use self::layout::{
+    Crew, Hosts, Layout, MEETING_PORT, PROBE_PORT, PartId, ROLL_PORT, listening_for,
+};
 use self::part::{Findings, LAST_ANSWER, result_file};
+use self::seats::Seats;
 use crate::cast::{Cast, LOGS};
 use crate::host::clock::{Clock, uptime_us};
+use crate::host::cores::Cores;
 use crate::host::process::{Launch, Process};
 use crate::host::scratch::{self, Folders, Scratch};
 use crate::host::strain;
@@ -123,6 +129,9 @@ pub struct PartArgs {
     hosts: Vec<IpAddr>,
     #[arg(long)]
     shelf: Option<PathBuf>,
+    /// All the cores of a run on one machine.
+    #[arg(long)]
+    cores: Option<Cores>,
     #[arg(long)]
     host: usize,
     #[arg(long)]
@@ -249,9 +258,10 @@ pub async fn run_part(args: PartArgs) -> Result<()> {
     let hosts = args.block.map_or(Hosts::Many(args.hosts), |block| Hosts::One(Block(block)));
     let (layout, cast) =
         (Layout::new(&plan, &hosts)?, Cast::new(plan.scenario.seed, args.folders)?);
+    let seats = Seats::new(&plan, args.cores)?;
     part::play(
         plan,
-        layout,
+        (layout, seats),
         PartId { host: args.host, number: args.number },
         cast,
         args.shelf,
@@ -281,8 +291,8 @@ impl Machine<'_> {
             answering.transpose().context("cannot answer clock probes")
         };
         answer_probes(agreed.filter(|_| self.meeting.is_none()))?;
-        for number in 0..layout.parts[self.index] {
-            self.parts.push(self.launch(number, layout.parts[self.index])?.start()?);
+        for number in 0..layout.parts[self.index].len() {
+            self.parts.push(self.launch(number, &layout.parts[self.index])?.start()?);
         }
         let began = uptime_us();
         self.all_print("ready").await?;
@@ -447,8 +457,14 @@ impl Machine<'_> {
         try_join_all(self.parts.iter_mut().map(|part| part.tell(line))).await.map(drop)
     }
 
-    fn launch(&self, number: usize, parts: usize) -> Result<Launch> {
-        let threads = (std::thread::available_parallelism()?.get() / parts).clamp(2, MAX_THREADS);
+    fn launch(&self, number: usize, crews: &[Crew]) -> Result<Launch> {
+        let all = matches!(self.hosts, Hosts::One(_)).then(Cores::allowed).transpose()?;
+        let (seats, crew) = (Seats::new(self.plan, all.clone())?, crews[number]);
+        let (cores, own) = (seats.of_crew(crew), seats.own(crew));
+        let available = std::thread::available_parallelism()?.get();
+        let count = cores.as_ref().map_or(available, |cores| cores.count().min(available));
+        let sharing = crews.iter().filter(|it| seats.own(**it) == own).count();
+        let threads = (count / sharing).clamp(if own.is_some() { 1 } else { 2 }, MAX_THREADS);
         let Folders { disk, memory } = &self.scratch.folders;
         let (flag, hosts) = match &self.hosts {
             Hosts::One(block) => ("--block", block.0.to_string()),
@@ -465,14 +481,19 @@ impl Machine<'_> {
             ("--number", number.to_string().into()),
         ];
         let shelf = self.args.shelf.iter().map(|shelf| ("--shelf", shelf.into()));
-        let options =
-            options.into_iter().chain(shelf).flat_map(|(flag, value)| [flag.into(), value]);
+        let all = all.map(|cores| ("--cores", cores.to_string().into()));
+        let options = options
+            .into_iter()
+            .chain(shelf)
+            .chain(all)
+            .flat_map(|(flag, value)| [flag.into(), value]);
         let arguments =
             ["part".into()].into_iter().chain(options).chain(self.args.story.arguments());
         Ok(Launch {
             program: std::env::current_exe()?,
             arguments: arguments.collect(),
             environment: vec![("TOKIO_WORKER_THREADS", threads.to_string().into())],
+            cores,
             ..Launch::default()
         })
     }

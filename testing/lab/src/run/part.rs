@@ -30,6 +30,7 @@ use super::daemon::Daemon;
 use super::layout::{Duty, Layout, PartId};
 use super::reader::Reader;
 use super::revoke::Kin;
+use super::seats::Seats;
 use crate::cast::{ADMIN, Cast};
 use crate::host::clock::Clock;
 use crate::host::process;
@@ -52,6 +53,7 @@ pub struct Findings {
 pub struct Part {
     pub plan: Plan,
     pub layout: Layout,
+    pub seats: Seats,
     pub id: PartId,
     pub cast: Cast,
     pub shelf: Option<PathBuf>,
@@ -65,8 +67,8 @@ pub struct Part {
     pub revoked: Vec<AtomicBool>,
     /// For each `revoke` event: when this part heard the last of its acknowledgments.
     pub acknowledged: Vec<SetOnce<Micros>>,
-    /// For each capability: the node whose part acts for it during the load.
-    pub stewards: Vec<usize>,
+    /// For each capability: the part that acts for it during the load.
+    pub stewards: Vec<PartId>,
     pub kin: Kin,
     pub nodes: Vec<NodeState>,
     /// This part's grantors and serving peers.
@@ -97,7 +99,7 @@ pub struct NodeState {
 /// Plays one part. To `rejoin` is only to start its grantors and peers again from their disks.
 pub async fn play(
     plan: Plan,
-    layout: Layout,
+    (layout, seats): (Layout, Seats),
     id: PartId,
     cast: Cast,
     shelf: Option<PathBuf>,
@@ -105,7 +107,7 @@ pub async fn play(
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
     let part: &'static Part =
-        Box::leak(Box::new(Part::new(plan, layout, id, cast, shelf, failures)?));
+        Box::leak(Box::new(Part::new(plan, (layout, seats), id, cast, shelf, failures)?));
     let outcome = tokio::select! {
         biased;
         Some(failure) = failed.recv() => Err(failure),
@@ -140,8 +142,7 @@ impl Part {
 
     /// The agents that this part plays.
     pub fn agents(&self) -> impl Iterator<Item = u32> {
-        let own = |agent: &u32| self.plan.agents[*agent as usize].device;
-        (0..self.plan.agents.len() as u32).filter(move |it| self.owns(self.layout.device(own(it))))
+        (0..).zip(&self.layout.agents).filter(|(_, part)| **part == self.id).map(|(agent, _)| agent)
     }
 
     /// The network from where `node` is, with the key of `keyholder`.
@@ -185,7 +186,7 @@ impl Part {
 
     /// A number for a capability that is not in the plan, unique on this host.
     pub fn extra_cap(&self) -> CapIndex {
-        let parts = self.layout.parts[self.id.host] as u32;
+        let parts = self.layout.parts[self.id.host].len() as u32;
         let earlier = self.extra_caps.fetch_add(1, Relaxed);
         self.plan.caps.len() as u32 + earlier * parts + self.id.number as u32
     }
@@ -207,7 +208,7 @@ impl Part {
 
     fn new(
         plan: Plan,
-        layout: Layout,
+        (layout, seats): (Layout, Seats),
         id: PartId,
         cast: Cast,
         shelf: Option<PathBuf>,
@@ -256,6 +257,7 @@ impl Part {
             extra_caps: AtomicU32::new(0),
             plan,
             layout,
+            seats,
             id,
             cast,
             shelf,

@@ -84,11 +84,11 @@ impl Reader {
         lease: Option<Lease>,
     ) -> Answer {
         let part = self.part;
-        let tag = self.enter(agent, &read, lease);
         if part.map.fabric.is_away(self.node) {
-            self.amend(tag, |read| read.reached = false);
+            self.miss(agent, &read, lease);
             return Answer::Unanswered;
         }
+        let tag = self.enter(agent, &read, lease);
         let id = match lease {
             Some(lease) => lease.id,
             None => part.id(read.cap).await,
@@ -141,6 +141,11 @@ impl Reader {
             _ => log.tally.missed += 1,
         }
         answer
+    }
+
+    /// Records a read that is never sent.
+    pub fn miss(&self, agent: Option<u32>, read: &PlannedRead, lease: Option<Lease>) {
+        self.amend(self.enter(agent, read, lease), |read| read.reached = false);
     }
 
     /// After the load: reads again under each capability that last found its window held. That tells

@@ -8,13 +8,14 @@ use anyhow::{Result, bail};
 use countdown_check::Plan;
 use countdown_check::plan::{Action, CapIndex, Event, Job, PlannedRead, ShotIndex};
 use countdown_check::record::{Delegation, Probe, Revocation};
+use countdown_client::Client;
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::query::{Answer, CapState, Query};
 use countdown_model::{Outcome, Refusal};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
-use super::layout::Layout;
+use super::layout::{Layout, PartId};
 use super::part::Part;
 use super::reader::{Lease, Reader};
 use crate::cast::{self, issued};
@@ -52,15 +53,15 @@ impl Kin {
     }
 }
 
-/// For each capability, the node whose part sends its commands: that of the first agent at or below
+/// For each capability, the part that sends its commands: that of the first agent at or below
 /// it. Its readers then hear of a revocation at once, and no record is kept on a machine that only
 /// serves, and so may lose power. The commands still carry their issuer's key and cross its links.
-pub fn stewards(plan: &Plan, layout: &Layout) -> Vec<usize> {
-    let first = plan.agents.first().map_or(layout.owner(), |agent| layout.device(agent.device));
+pub fn stewards(plan: &Plan, layout: &Layout) -> Vec<PartId> {
+    let first = layout.agents.first().copied().unwrap_or_default();
     let mut stewards = vec![first; plan.caps.len()];
-    for agent in plan.agents.iter().rev() {
+    for (agent, part) in plan.agents.iter().zip(&layout.agents).rev() {
         for cap in agent.caps.iter().flat_map(|cap| plan.lineage(*cap)) {
-            stewards[cap as usize] = layout.device(agent.device);
+            stewards[cap as usize] = *part;
         }
     }
     stewards
@@ -78,7 +79,7 @@ impl Part {
             let is_job = self.plan.caps[cap as usize].job.is_some();
             let matters = read.contains(&cap) || (followed && !is_job);
             async move {
-                if self.owns(self.steward(cap)) {
+                if self.is_steward(cap) {
                     self.revoke(cap).await?;
                 } else if matters {
                     self.watch(cap).await;
@@ -88,21 +89,29 @@ impl Part {
         });
         try_join_all(steps.collect::<Vec<_>>()).await?;
         self.acknowledged[index].set(self.now()).expect("each event is played once");
-        let own = caps.iter().filter(|cap| self.owns(self.steward(**cap)));
+        let own = caps.iter().filter(|cap| self.is_steward(**cap));
         self.probe_all(own.flat_map(|cap| self.kin.below(*cap)).collect()).await;
         Ok(())
     }
 
     /// Makes or finds a job's capability, in a part that reads under it.
-    pub async fn play_job(&'static self, cap: CapIndex, job: Job) -> Result<()> {
+    pub async fn play_job(&'static self, cap: CapIndex, job: Job, confirms: bool) -> Result<()> {
         self.clock().sleep_until(job.at).await;
-        if !self.owns(self.steward(cap)) {
+        if !self.is_steward(cap) {
             self.spawn(self.find_job(cap, job.replaces));
             return Ok(());
         }
         let (command, sent) = (self.command_for(&[cap])?, self.now());
+        let link = self.link(self.issuer(cap));
+        let client = confirms.then(|| Client::new(link.clone()));
         let made = loop {
-            match issued(&self.link(self.issuer(cap)), command.clone()).await {
+            let made = match (command.clone(), &client) {
+                (Command::Delegate { parent, issue, pooled }, Some(client)) => {
+                    client.delegate(parent, issue, pooled).await
+                }
+                (command, _) => issued(&link, command).await,
+            };
+            match made {
                 Err(refusal) if self.now() < self.plan.duration && is_passing(&refusal) => {
                     sleep(RETRY).await;
                 }
@@ -125,7 +134,7 @@ impl Part {
 
     pub async fn play_overdraw(&'static self, event: &Event, caps: &[CapIndex]) -> Result<()> {
         self.wait_for(event, 0).await;
-        let own = caps.iter().filter(|cap| self.owns(self.steward(**cap)));
+        let own = caps.iter().filter(|cap| self.is_steward(**cap));
         let attempts = own.flat_map(|&cap| {
             let count = self.plan.caps[cap as usize].count;
             let wider = self.plan.shot_outside(cap).map(|shot| (count.min(1), Some(shot)));
@@ -172,8 +181,8 @@ impl Part {
         self.plan.events.iter().any(|other| other.after.is_some_and(|(cause, _)| cause == event))
     }
 
-    pub fn steward(&self, cap: CapIndex) -> usize {
-        self.stewards[cap as usize]
+    pub fn is_steward(&self, cap: CapIndex) -> bool {
+        self.stewards[cap as usize] == self.id
     }
 
     async fn revoke(&self, cap: CapIndex) -> Result<()> {
@@ -255,9 +264,8 @@ impl Part {
             _ => &[],
         });
         let by_jobs = self.plan.caps.iter().rev().filter_map(|cap| Some(cap.job?.replaces));
-        let own = |cap: &CapIndex| {
-            self.revoked[*cap as usize].load(Relaxed) && self.owns(self.steward(*cap))
-        };
+        let own =
+            |cap: &CapIndex| self.revoked[*cap as usize].load(Relaxed) && self.is_steward(*cap);
         by_events.copied().filter(own).chain(by_jobs.filter(own).take(JOBS)).collect()
     }
 

@@ -198,7 +198,7 @@ impl Part {
         let mut used: Vec<CapIndex> = read.collect();
         for (index, event) in self.plan.events.iter().enumerate() {
             let (Action::Revoke(caps) | Action::Overdraw(caps)) = &event.action else { continue };
-            let own = caps.iter().filter(|cap| self.owns(self.steward(**cap)));
+            let own = caps.iter().filter(|cap| self.is_steward(**cap));
             used.extend(own.flat_map(|cap| self.kin.around(*cap)));
             if self.is_followed(index) {
                 used.extend(caps);
