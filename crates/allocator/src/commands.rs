@@ -50,16 +50,19 @@ impl Allocator {
             if self.waits_for_reserves(&request) {
                 return Err(unfinished());
             }
-            let drawn = self.draft.ledger.set_aside_by(&request);
+            let drawn = self.draft.ledger.set_aside_by(&request).unwrap_or_default();
             // Credit is only a cache, so it must not be why a count has too little to pass on.
-            for leaf in drawn.map(|drawn| self.leaves_that_hold(drawn)).unwrap_or_default() {
+            for leaf in Vec::from_iter(drawn.iter().flat_map(|it| self.leaves_that_hold(*it))) {
                 self.draft.return_credit(leaf);
             }
             let step = Step::Command(Box::new(request));
             self.draft.log(&step);
             let Step::Command(request) = step else { unreachable!("it was just made") };
             let result = self.draft.effects.result.take().expect("a command has a result");
-            let waits = drawn.is_some_and(|drawn| self.waits_for_peers(&request, drawn, &result));
+            let mut waits = false;
+            for drawn in drawn {
+                waits |= self.waits_for_peers(&request, drawn, &result);
+            }
             let result = self.waiting.judge(&self.draft.ledger, &request, result);
             if waits { Err(unfinished()) } else { result }
         });

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "d50819e01ae7b39f69f7550d1e27b7d9609bb795bd459826655ae3ba73fe8f58",
+        "914ca8ebc7c14c232383c40cc5a00d3e8664a0ccc693fa295390729c46d0149d",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -212,6 +212,11 @@ pub enum Command {
     /// `Ok`. The caller has a store of this share from before a restore. The share's owners then see it
     /// among the devices, and can ask it. It gains no right.
     ReportOldStore { share: Name },
+    /// `Issued`: the halves that read. Grants [edit capabilities](crate::writing), which have `writes` beside
+    /// the reads of `issue`. For up to [`crate::limits::EDITS_PER_CALL`] holders.
+    GrantEdit { share: Name, issue: Issue, writes: u64 },
+    /// `Issued`. Likewise, from either half of an edit capability.
+    DelegateEdit { parent: CapId, issue: Issue, writes: u64, pooled: bool },
 }
 
 impl Command {
@@ -220,6 +225,7 @@ impl Command {
         match self {
             Self::Delegate { parent, issue, pooled }
             | Self::DelegatePinned { parent, issue, pooled }
+            | Self::DelegateEdit { parent, issue, pooled, .. }
             | Self::DelegateOfKind { parent, issue, pooled, .. } => Some((*parent, issue, *pooled)),
             _ => None,
         }

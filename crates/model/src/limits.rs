@@ -18,6 +18,10 @@ pub const DEPTH: usize = 32;
 pub const COUNT: u64 = 1 << 53;
 /// Most holders in one grant or delegation.
 pub const HOLDERS_PER_CALL: usize = 20_000;
+/// The same for edit capabilities. A client sends more in several calls.
+pub const EDITS_PER_CALL: usize = 256;
+/// A count is low once it has one part in so many of what it had after its latest top-up.
+pub const LOW_PART: u64 = 10;
 /// Most paths and frame ranges in one scope.
 pub const SCOPE_ITEMS: usize = 4_096;
 /// Most bytes in all the paths of one scope.

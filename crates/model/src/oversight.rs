@@ -51,6 +51,8 @@ pub struct Reader {
     pub keeps: Option<crate::Hash>,
     /// The most that can still be served under it without a top-up, apart from its children.
     pub reads_left: u64,
+    /// See [`crate::query::CapView::is_low`].
+    pub is_low: bool,
     /// Operations reported served under it, apart from its children.
     pub served: u64,
     /// Only a [link](crate::portal) has one, which may be empty.

@@ -259,6 +259,10 @@ pub struct CapView {
     pub units: Units,
     /// The most that can still be served under it without a top-up, apart from its children.
     pub reads_left: u64,
+    /// Whether that is down to a [small part](crate::limits::LOW_PART) of what it had.
+    pub is_low: bool,
+    /// Only a half of an [edit capability](crate::writing) has one.
+    pub other_half: Option<CapId>,
     /// If others draw on the same count: the units, spent or not, by which the asking device sizes
     /// what it may waste. Only [`Query::OwnLeaf`] tells.
     pub portion: Option<u64>,

@@ -3,6 +3,10 @@
 //! A *write capability* is counted, delegated and revoked like any other. It names no version, so a
 //! marker stands for the root in its record and [terms](crate::refill::Terms). Only a *receiver* gets
 //! its units: an owner that takes deliveries for some paths of the share.
+//!
+//! An *edit capability* is two capabilities, its *halves*: one that follows the share, and one that may
+//! overwrite the same paths. Each has its own count and window. They are issued, drawn, renewed and
+//! revoked together, and users know them by the id of the half that reads.
 
 use serde::{Deserialize, Serialize};
 

@@ -449,6 +449,8 @@ mod tests {
                 follows: false,
                 pooled: false,
                 drawn: false,
+                is_low: false,
+                other_half: None,
                 portion: None,
                 leaves: 1,
                 units: Units { granted, returned: granted, ..Units::default() },

@@ -281,6 +281,8 @@ impl World {
                 ..Units::default()
             },
             reads_left: 0,
+            is_low: false,
+            other_half: None,
             portion: None,
             subtree_served: 0,
             subtree_outstanding: 64,

@@ -236,6 +236,7 @@ impl Ledger {
             keeps: (pins(cap) && !cap.writes() && !cap.for_mirror && !self.caps.is_revoked(slot))
                 .then_some(cap.root),
             reads_left: self.reads_left(slot),
+            is_low: self.is_low(slot),
             served: cap.own_served(),
             label: self.links.label(self.caps.id(slot)).cloned(),
         }

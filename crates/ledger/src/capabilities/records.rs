@@ -185,6 +185,8 @@ impl Ledger {
                 self.keep_usage(slot);
             }
             self.set_issuer(slot, None);
+            self.unpair(slot);
+            self.topped_up_to.0.remove(&slot);
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.forget_renewals(id);

@@ -57,12 +57,13 @@ impl Ledger {
         (self.is_live_or_renewing(pool) && self.is_pool_of(member, pool)).then_some((pool, member))
     }
 
-    /// Adds the records that `slots` have replaced, as far as those have units out. A peer that has not
-    /// heard of a renewal serves the same holder under the old id.
-    pub(crate) fn with_forerunners(&self, mut slots: Vec<Slot>) -> Vec<Slot> {
+    /// Adds the other halves of edit capabilities, and the records that all those have replaced, as far as
+    /// they have units out. A peer that has not heard of a renewal serves the same holder under the old id.
+    pub(crate) fn with_forerunners(&self, slots: Vec<Slot>) -> Vec<Slot> {
         if self.replays_format7() {
             return slots;
         }
+        let mut slots = Vec::from_iter(slots.into_iter().flat_map(|it| self.with_other_half(it)));
         // How many ids of each chain are wanted.
         let mut chains = BTreeMap::new();
         for &slot in &slots {

@@ -38,7 +38,8 @@ impl Ledger {
 
     /// Notes that `caps` were issued by this request, which outlasts the memory of its result.
     pub(crate) fn note_issued(&mut self, by: DeviceRef, nonce: u64, caps: &[CapId]) {
-        for slot in caps.iter().filter_map(|id| self.caps.slot(*id).ok()) {
+        let slots = caps.iter().filter_map(|id| self.caps.slot(*id).ok());
+        for slot in Vec::from_iter(slots.flat_map(|it| self.with_other_half(it))) {
             self.issued_by_request.insert(by, nonce, slot);
             if nonce & PROVISIONAL != 0 && self.caps[slot].holder != by && !self.replays_format7() {
                 self.provisional.insert(slot);
@@ -68,5 +69,6 @@ impl Ledger {
 pub fn is_revocable(command: &Command) -> bool {
     use Command::{Grant, GrantLookup, GrantVersion};
     matches!(command, Grant { for_mirror: false, .. } | GrantVersion { .. } | GrantLookup { .. })
+        || matches!(command, Command::GrantEdit { .. })
         || command.delegation().is_some()
 }

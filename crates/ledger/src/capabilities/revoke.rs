@@ -14,12 +14,17 @@ impl Ledger {
     /// Also revokes what has replaced the capability.
     pub(crate) fn revoke(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let caps = self.with_replacements(call.by, id)?;
-        let undrawn = self
-            .standing_pool_of(id)
-            .is_some_and(|(pool, member)| self.shut_out(call, pool, member));
-        caps.iter().for_each(|slot| self.bar_leaf(*slot));
+        let mut undrawn = 0;
+        if let Some((pool, member)) = self.standing_pool_of(id) {
+            for pool in self.with_other_half(pool) {
+                undrawn += u64::from(self.shut_out(call, pool, member));
+            }
+        }
+        for slot in &caps {
+            self.with_other_half(*slot).for_each(|half| self.bar_leaf(half));
+        }
         let selection = self.selection(self.with_forerunners(caps));
-        Ok(Done::Revoked(self.revoke_with_undrawn(call, selection, undrawn.into())))
+        Ok(Done::Revoked(self.revoke_with_undrawn(call, selection, undrawn)))
     }
 
     /// The receipt also counts the `undrawn` leaves that a member has just been shut out of.

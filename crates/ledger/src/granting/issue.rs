@@ -12,6 +12,16 @@ use countdown_tables::{DeviceRef, Slot};
 use crate::call::Call;
 use crate::state::Ledger;
 
+/// Children that have passed every check.
+pub(crate) struct Delegation {
+    parent: Slot,
+    holders: Vec<DeviceRef>,
+    scope: Option<Scope>,
+    units: u64,
+    pooled: bool,
+    leaves: u32,
+}
+
 impl Ledger {
     pub(crate) fn grant_version(
         &mut self,
@@ -98,10 +108,21 @@ impl Ledger {
         pooled: bool,
         pin: bool,
     ) -> Result<Done, Refusal> {
-        let parent = self.own_leaf(call.by, parent)?;
-        let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
+        let allowed = self.allow_delegation(call.by, parent, issue, pooled)?;
+        Ok(self.issue_children(call, allowed, pin))
+    }
+
+    pub(crate) fn allow_delegation(
+        &self,
+        by: DeviceRef,
+        parent: CapId,
+        issue: &Issue,
+        pooled: bool,
+    ) -> Result<Delegation, Refusal> {
+        let parent = self.own_leaf(by, parent)?;
+        let slot = self.live(parent, |slot| self.caps[slot].holder == by)?;
         self.require_not_provisional(slot)?;
-        let holders = self.holders(call.by, self.caps[slot].share, issue, false)?;
+        let holders = self.holders(by, self.caps[slot].share, issue, false)?;
         self.require_within_team(slot, &holders)?;
         let parent = &self.caps[slot];
         if parent.fetches() {
@@ -123,18 +144,24 @@ impl Ledger {
             self.require_free(count, issue.reads.saturating_mul(holders.len() as u64))?;
         }
         self.require_leaves(slot, WINDOW * self.leaves_needed_by(&issue.to), 0)?;
-        let pinned = self.named(slot).filter(|_| pin);
+        let (units, pooled) = (issue.reads, count.is_none());
+        Ok(Delegation { parent: slot, holders, scope, units, pooled, leaves })
+    }
+
+    pub(crate) fn issue_children(&mut self, call: &Call, allowed: Delegation, pin: bool) -> Done {
+        let Delegation { parent: slot, holders, scope, units, pooled, leaves } = allowed;
+        let (parent, pinned) = (&self.caps[slot], self.named(slot).filter(|_| pin));
         let model = Cap {
             parent: Some(slot),
             share: parent.share,
             root: pinned.map_or(parent.root, |version| version.root),
             published_unix_ms: pinned.map_or(0, |version| version.published_unix_ms),
             scope: scope.map_or(parent.scope, |scope| self.scopes.intern(call.by, &scope)),
-            pooled: count.is_none(),
+            pooled,
             leaves,
             ..Cap::default()
         };
-        Ok(self.issue_to_all(call, AuditAction::Delegated, model, issue.reads, holders))
+        self.issue_to_all(call, AuditAction::Delegated, model, units, holders)
     }
 
     fn scope_of_child(&self, parent: &Cap, asked: &Scope) -> Result<Scope, Refusal> {
@@ -178,6 +205,8 @@ impl Ledger {
         }
         self.caps.add_units(slot, reads);
         self.note_top_up(call.by, slot, reads, 0);
+        let units = self.caps[slot].units();
+        self.topped_up_to.0.insert(slot, units.free + units.outstanding);
         let is_stopped =
             || self.busy_leaves_under(slot).iter().any(|it| self.has_stopped_line(*it));
         if self.debts.of(slot) > 0 && !(self.replays_format7() && is_stopped()) {
@@ -234,8 +263,9 @@ impl Ledger {
 
     /// Like [`Self::renew`], unless that would end another capability.
     pub(crate) fn renew_alone(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
-        let cap = &self.caps[self.renewable(call.by, id)?];
-        let (delegated, holder) = (cap.subtree().live - 1, &self.devices[cap.holder].name);
+        let slot = self.renewable(call.by, id)?;
+        let (delegated, holder) =
+            (self.live_below(slot), &self.devices[self.caps[slot].holder].name);
         if delegated > 0 && holder.is_team() {
             return Err(Refusal::BadInput(format!(
                 "renewing would revoke every member's leaf; renew only the stuck one, which \
@@ -251,9 +281,17 @@ impl Ledger {
         self.renew(call, id)
     }
 
+    /// How many live capabilities derive from `slot`, or from its other half.
+    pub(crate) fn live_below(&self, slot: Slot) -> u64 {
+        self.with_other_half(slot).map(|it| self.caps[it].subtree().live.saturating_sub(1)).sum()
+    }
+
     /// Revokes the capability, and issues one like it for the units that this frees.
     pub(crate) fn renew(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let slot = self.renewable(call.by, id)?;
+        if let Some(other) = self.other_half(slot) {
+            return self.renew_edit(call, [slot, other]);
+        }
         self.require_room_for_renewal(call.by, id)?;
         self.require_room_for_replacement(self.caps[slot].share)?;
         self.return_credit_under(slot, call.effects);
@@ -340,7 +378,7 @@ pub(crate) fn with_kind(issue: &Issue, kind: FrameKind) -> Result<Issue, Refusal
     Ok(Issue { scope, ..issue.clone() })
 }
 
-fn check_count(reads: u64) -> Result<(), Refusal> {
+pub(crate) fn check_count(reads: u64) -> Result<(), Refusal> {
     if (1..=COUNT).contains(&reads) {
         return Ok(());
     }

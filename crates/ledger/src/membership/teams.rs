@@ -9,7 +9,7 @@ use countdown_model::limits::{COUNT, DEPTH, MANAGERS, TEAM_NAME_BYTES, WINDOW};
 use countdown_model::query::AuditAction;
 use countdown_model::team::TeamCommand;
 use countdown_model::{CapId, Name, Refusal};
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
 use crate::membership::team_invitations::require_number_of_devices;
@@ -195,11 +195,24 @@ impl Ledger {
             Err(Refusal::NoLeafYet) => {}
             known => return known.and_then(|leaf| self.live(leaf, |_| true).map(|_| leaf)),
         }
+        let inherited = self.allow_draw(call.by, pool)?;
+        let other = self.other_half(pool).map(|it| Ok((it, self.allow_draw(call.by, it)?)));
+        let other = other.transpose()?;
+        let leaf = self.make_leaf(call, pool, inherited);
+        if let Some((pool, inherited)) = other {
+            let other = self.make_leaf(call, pool, inherited);
+            self.pair(leaf, other);
+        }
+        Ok(leaf)
+    }
+
+    /// Gives the part of its window that the new leaf inherits.
+    fn allow_draw(&self, member: DeviceRef, pool: Slot) -> Result<u64, Refusal> {
         if self.caps.lineage(pool).count() >= DEPTH {
             return Err(Refusal::over_limit("levels of delegation", DEPTH));
         }
-        let Cap { share, root, scope, leaves, .. } = self.caps[pool];
-        self.require_room_for_draw(call.by, share)?;
+        self.require_room_for_draw(member, self.caps[pool].share)?;
+        let id = self.caps.id(pool);
         // The present members fit, so only units under the leaves of earlier ones can be in the way.
         let Some(inherited) = self.next_inheritance(pool) else {
             return Err(Refusal::Unavailable(format!(
@@ -210,12 +223,17 @@ impl Ledger {
         self.require_leaves(pool, WINDOW - inherited, 0)?;
         // The limits further up count every window as whole.
         self.caps[pool].parent.map_or(Ok(()), |parent| self.require_leaves(parent, WINDOW, 0))?;
+        Ok(inherited)
+    }
+
+    fn make_leaf(&mut self, call: &Call, pool: Slot, inherited: u64) -> CapId {
+        let Cap { share, root, scope, leaves, .. } = self.caps[pool];
         let parent = Some(pool);
         let model = Cap { parent, share, root, scope, leaves, pooled: true, ..Cap::default() };
         let ids = self.make_records(call, AuditAction::Drew, &model, 0, &[call.by]);
         self.give_units(&ids, COUNT);
         let leaf = self.caps.likely_slot(ids[0]);
         self.inherited_windows.0.extend((inherited > 0).then_some(((pool, leaf), inherited)));
-        Ok(ids[0])
+        ids[0]
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod audit;
 pub(crate) mod backing;
 pub(crate) mod effort;
 pub(crate) mod fates;
+pub(crate) mod halves;
 pub(crate) mod liveness;
 pub(crate) mod managers;
 pub(crate) mod member_rights;

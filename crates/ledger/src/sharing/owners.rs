@@ -118,14 +118,15 @@ impl Ledger {
     ) -> BTreeSet<Slot> {
         let topped_up = self.standing_top_ups(device, share);
         let is_its = |issuer| self.issuers.answering_for(issuer) == device;
-        BTreeSet::from_iter(self.caps.held_by(team, 0).filter(|it| {
+        let lost = self.caps.held_by(team, 0).filter(|it| {
             let cap = &self.caps[*it];
             cap.share == share
                 && (cap.follows()
                     || self.issuers.of(*it).is_some_and(is_its)
                     || topped_up.contains(it)
                     || self.may_hide_top_up(*it, device))
-        }))
+        });
+        lost.flat_map(|pool| self.with_other_half(pool)).collect()
     }
 
     /// Format 7 left a former owner all that its team had. This ends what the present rule would have

@@ -68,6 +68,13 @@ pub(crate) struct UnitsByLeaf(
     #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<(Slot, Slot), u64>,
 );
 
+/// A value for some of the capabilities.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound(deserialize = "T: Clone + Deserialize<'de>"))]
+pub(crate) struct BySlot<T: Clone>(
+    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<Slot, T>,
+);
+
 // Each part is stored under its number, which never changes. A new part takes the next one.
 // Parts 1, 6 and 59 are in the macro.
 ledger_of_parts! {
@@ -134,7 +141,11 @@ ledger_of_parts! {
     21 => issuers: Issuers,
     36 => tied_grants: TiedGrants,
     34 => renewals: Renewals,
+    /// For each half of an edit capability, the other.
+    150 => other_halves: BySlot<Slot>,
     41 => top_ups: TopUps,
+    /// What each count had left right after its latest top-up. See `Ledger::is_low`.
+    151 => topped_up_to: BySlot<u64>,
     /// By their first ids, the capabilities that may have a top-up of release 0.6 that nothing records.
     120 => unrecorded_top_ups: OrdSet<countdown_model::CapId>,
     48 => added_leaves: AddedLeaves,

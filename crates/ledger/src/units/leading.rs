@@ -44,15 +44,25 @@ impl Ledger {
         own.map(|(.., leaf)| *leaf)
     }
 
-    /// The count from which the request would set units aside, and how many.
-    pub fn set_aside_by(&self, request: &Request) -> Option<(Slot, u64)> {
+    /// The counts from which the request would set units aside, and how many of each.
+    pub fn set_aside_by(&self, request: &Request) -> Option<Vec<(Slot, u64)>> {
         if let Some((cap, units)) = request.command.top_up() {
-            return Some((self.caps.reserved_from(self.caps.slot(cap).ok()?)?, units));
+            return Some(vec![(self.caps.reserved_from(self.caps.slot(cap).ok()?)?, units)]);
         }
         let (parent, issue, pooled) = request.command.delegation()?;
         let leaf = self.own_leaf(self.member(request.by).ok()?, parent).ok()?;
-        let count = self.count_for_children(self.caps.slot(leaf).ok()?).filter(|_| !pooled)?;
-        Some((count, issue.reads.saturating_mul(issue.to.len() as u64)))
+        let leaf = self.caps.slot(leaf).ok().filter(|_| !pooled)?;
+        let parents = match request.command {
+            Command::DelegateEdit { writes, .. } => {
+                self.halves(leaf)?.into_iter().zip([issue.reads, writes]).collect()
+            }
+            _ => vec![(leaf, issue.reads)],
+        };
+        let holders = issue.to.len() as u64;
+        let taken = |(parent, units): (Slot, u64)| {
+            Some((self.count_for_children(parent)?, units.saturating_mul(holders)))
+        };
+        parents.into_iter().map(taken).collect()
     }
 
     /// If the request would renew a capability: that, and the leaves under it that have reserves.
@@ -61,9 +71,11 @@ impl Ledger {
             return None;
         };
         let top = self.renewable(self.first_sent_by(request.by, request.id)?, cap).ok()?;
-        let is_refused = matches!(request.command, Command::RenewAlone { .. })
-            && self.caps[top].subtree().live > 1;
-        let mut leaves = (!is_refused).then(|| self.busy_leaves_under(top))?;
+        if matches!(request.command, Command::RenewAlone { .. }) && self.live_below(top) > 0 {
+            return None;
+        }
+        let halves = self.with_other_half(top);
+        let mut leaves = Vec::from_iter(halves.flat_map(|it| self.busy_leaves_under(it)));
         leaves.retain(|leaf| self.caps[*leaf].held() > self.caps[*leaf].window());
         Some((top, leaves))
     }
@@ -94,6 +106,10 @@ impl Ledger {
                     !has_room(share, issue) || self.require_room_for_repair(share, by).is_err()
                 })
             }
+            // Either half may be the one that lacks room.
+            Command::GrantEdit { .. } | Command::DelegateEdit { .. } => {
+                matches!(refusal, Refusal::Denied(_) | Refusal::Unavailable(_))
+            }
             Command::Team(TeamCommand::Draw { cap }) => {
                 self.live(*cap, |it| self.is_pool_of(by, it)).is_ok_and(|pool| {
                     self.require_room_for_draw(by, self.caps[pool].share).is_err()
@@ -113,7 +129,7 @@ impl Ledger {
             Renew { cap } | RenewAlone { cap } => live(*cap).is_ok_and(|slot| {
                 self.require_room_for_replacement(self.caps[slot].share).is_err()
                     || self.require_room_to_renew(slot).is_err()
-                    || (matches!(command, RenewAlone { .. }) && self.caps[slot].subtree().live > 1)
+                    || (matches!(command, RenewAlone { .. }) && self.live_below(slot) > 0)
             }),
             _ => false,
         }

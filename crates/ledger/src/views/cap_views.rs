@@ -3,7 +3,7 @@
 use std::iter::successors;
 
 use countdown_catalogue::pages::page;
-use countdown_model::limits::DEFAULT_LEAVES;
+use countdown_model::limits::{DEFAULT_LEAVES, LOW_PART};
 use countdown_model::query::{CapState, CapView, Page, Reach};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, ShareId, escape};
@@ -181,6 +181,16 @@ impl Ledger {
         counts.map(|units| units.free + units.outstanding).min().unwrap_or(0)
     }
 
+    /// Whether a count that it draws on is down to a tenth of what that had after its latest top-up.
+    pub(crate) fn is_low(&self, slot: Slot) -> bool {
+        let is_low = |count: Slot| {
+            let units = self.caps[count].units();
+            let full = self.topped_up_to.0.get(&count).copied().unwrap_or(units.granted);
+            units.free + units.outstanding <= full / LOW_PART
+        };
+        !self.caps.is_revoked(slot) && self.caps.drawn_on(slot).any(is_low)
+    }
+
     fn cap_view(&self, slot: Slot) -> CapView {
         let cap = &self.caps[slot];
         CapView {
@@ -199,6 +209,8 @@ impl Ledger {
             leaves: self.stated_leaves(slot),
             units: cap.units(),
             reads_left: self.reads_left(slot),
+            is_low: self.is_low(slot),
+            other_half: self.other_half(slot).map(|it| self.caps.id(it)),
             portion: None,
             subtree_served: cap.subtree().served,
             subtree_outstanding: cap.subtree().outstanding,

@@ -176,6 +176,12 @@ impl Ledger {
                     None => self.grant_held(call, share, *root, issue),
                 }
             }
+            Command::GrantEdit { share, issue, writes } => {
+                self.grant_edit(call, share, issue, *writes)
+            }
+            Command::DelegateEdit { parent, issue, writes, pooled } => {
+                self.delegate_edit(call, *parent, (issue, *writes), *pooled)
+            }
             Command::Commit(commit) => self.commit(call, commit),
             Command::Receive { share, scope } => self.receive(call, share, scope.as_ref()),
             Command::GrantCopy { share, root, reads } => {

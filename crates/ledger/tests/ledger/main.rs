@@ -8,6 +8,7 @@ mod bounds;
 mod capabilities;
 mod copies;
 mod devices;
+mod edits;
 mod endings;
 mod excludes;
 mod fairness;

@@ -36,6 +36,10 @@ pub struct Pending {
 }
 
 impl History {
+    pub(super) fn grant(&self, issue: Issue) -> Command {
+        if self.edits { crate::edits::grant_edit(issue, 100) } else { grant(issue) }
+    }
+
     pub(super) fn submit(&mut self, order: Order) {
         let at = match order {
             Order::Delegate { parent: cap, .. }
@@ -47,11 +51,16 @@ impl History {
         let cap = self.caps.get(at).map(|known| known.id).unwrap_or_default();
         let (by, command) = match order {
             Order::Grant { reads } => {
-                ("owner", grant(Issue { leaves: Some(6), ..issue(&["ann"], reads) }))
+                ("owner", self.grant(Issue { leaves: Some(6), ..issue(&["ann"], reads) }))
             }
             Order::Delegate { reads, pooled, .. } => {
                 let issue = Issue { scope: Some(scope(&["a"])), ..issue(&["ann"], reads) };
-                ("ann", Command::Delegate { parent: cap, issue, pooled })
+                match self.edits && self.world.show(cap).other_half.is_some() {
+                    true => {
+                        ("ann", Command::DelegateEdit { parent: cap, issue, writes: 1, pooled })
+                    }
+                    false => ("ann", Command::Delegate { parent: cap, issue, pooled }),
+                }
             }
             Order::TopUp { reads, .. } => ("owner", Command::TopUp { cap, reads }),
             Order::Renew { .. } => ("owner", Command::Renew { cap }),

@@ -44,6 +44,8 @@ struct History {
     /// Every advance that was ever sent.
     overheard: Vec<Advance>,
     network: Vec<Message>,
+    /// Whether its later grants and delegations are of edit capabilities.
+    edits: bool,
 }
 
 proptest! {
@@ -80,6 +82,21 @@ proptest! {
         history.world.add_crew();
         let start = [TeamOrder::Grant { reads: count }, TeamOrder::Draw { cap: 2, member: "bob" }];
         history.play(start.map(Event::Team).into_iter().chain(events), lies);
+    }
+
+    #[test]
+    fn nor_does_one_with_edit_capabilities(
+        lies in any::<bool>(),
+        slice in select(vec![3, 2_048]),
+        events in prop::collection::vec(event_with_teams(), 1..120),
+    ) {
+        let mut history = History { edits: true, ..History::new(300, lies, slice) };
+        history.world.add_crew();
+        let start = [
+            Event::Team(TeamOrder::Grant { reads: 300 }),
+            Event::Command { order: Order::Grant { reads: 300 }, late: false },
+        ];
+        history.play(start.into_iter().chain(events), lies);
     }
 }
 
@@ -134,7 +151,8 @@ impl History {
         let runs = PEERS.map(|name| (Peer::new(name, world.runs[name]), 0)).into();
         let liar = Peer::new(LIAR, world.runs[LIAR]);
         let (deposed, caps, pending, overheard, network) = Default::default();
-        let mut history = Self { world, deposed, caps, pending, runs, liar, overheard, network };
+        let mut history =
+            Self { world, deposed, caps, pending, runs, liar, overheard, network, edits: false };
         history.announce();
         let child = Order::Delegate { parent: 0, reads: count, pooled: true };
         for order in [Order::Grant { reads: count }, child] {

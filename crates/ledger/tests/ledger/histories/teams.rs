@@ -15,7 +15,8 @@ impl History {
         self.commit(usize::MAX);
         let ending = match order {
             TeamOrder::Grant { reads } => {
-                if let Ok(Done::Issued(ids)) = self.world.ask("owner", grant(to_crew(reads, 3))) {
+                let grant = self.grant(to_crew(reads, 3));
+                if let Ok(Done::Issued(ids)) = self.world.ask("owner", grant) {
                     let cap = self.caps.len();
                     self.note(ids[0], None, reads);
                     self.order_team(TeamOrder::Draw { cap, member: "ann" });

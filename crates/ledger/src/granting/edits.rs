@@ -1,0 +1,108 @@
+//! Issues and renews edit capabilities. See [`countdown_model::writing`].
+//!
+//! Each function makes both halves or neither, so it checks both before it changes anything.
+
+use countdown_catalogue::editions::Edition;
+use countdown_model::command::{Done, Issue, Receipt, Version};
+use countdown_model::limits::EDITS_PER_CALL;
+use countdown_model::writing::OVERWRITES;
+use countdown_model::{CapId, FrameKind, Name, Refusal};
+use countdown_tables::Slot;
+
+use crate::call::Call;
+use crate::granting::issue::{check_count, with_kind};
+use crate::state::Ledger;
+
+impl Ledger {
+    pub(crate) fn grant_edit(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        issue: &Issue,
+        writes: u64,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
+        let writing = with_kind(&self.writing_half(issue, writes)?, FrameKind::Files)?;
+        self.granting((share, call.by), |ledger| {
+            let holders = ledger.holders(call.by, share, &writing, false)?;
+            ledger.require_room_for_capabilities(share, 2 * holders.len())?;
+            let readers = ledger.grant_following(call, name, issue)?;
+            let newest = ledger.newest_edition(share);
+            let edition =
+                Edition { version: Version { root: OVERWRITES, ..newest.version }, ..newest };
+            let writers = ledger.issue_grants(call, (share, edition), &writing, holders, false);
+            Ok(ledger.pair_all(readers, &writers))
+        })
+    }
+
+    pub(crate) fn delegate_edit(
+        &mut self,
+        call: &Call,
+        parent: CapId,
+        (issue, writes): (&Issue, u64),
+        pooled: bool,
+    ) -> Result<Done, Refusal> {
+        let writing = self.writing_half(issue, writes)?;
+        let parent = self.own_leaf(call.by, parent)?;
+        let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
+        let [reads, writes] = self.halves(slot).ok_or_else(|| {
+            Refusal::Denied("this capability does not edit; ask its issuer for --edit".into())
+        })?;
+        let readers = self.allow_delegation(call.by, self.caps.id(reads), issue, pooled)?;
+        let writers = self.allow_delegation(call.by, self.caps.id(writes), &writing, pooled)?;
+        self.require_room_for_capabilities(self.caps[slot].share, 2 * issue.to.len())?;
+        let readers = self.issue_children(call, readers, false);
+        let writers = self.issue_children(call, writers, false);
+        Ok(self.pair_all(readers, &writers))
+    }
+
+    /// Gives the new id of the first of `halves`. A sweep renews only one capability, so a tree that
+    /// would need one is refused.
+    pub(crate) fn renew_edit(
+        &mut self,
+        call: &mut Call,
+        halves: [Slot; 2],
+    ) -> Result<Done, Refusal> {
+        let selection = self.selection(halves.into());
+        if !self.fits_one_entry(&selection) {
+            return Err(Refusal::BadInput(
+                "too much derives from this edit capability to renew it; renew only the stuck \
+                 leaf, which `countdown tree` shows, or revoke it and issue another"
+                    .into(),
+            ));
+        }
+        for half in halves {
+            self.require_room_for_renewal(call.by, self.caps.id(half))?;
+            self.require_room_for_replacement(self.caps[half].share)?;
+            self.return_credit_under(half, call.effects);
+            self.require_room_to_renew(half)?;
+        }
+        halves.into_iter().for_each(|half| self.bar_revoked_leaves(half));
+        self.cancel_renewals(&selection);
+        let mut receipt = Receipt { revoked: 0, ..self.receipt(&self.busy_leaves_of(&selection)) };
+        let [cap, other] = halves.map(|half| {
+            let (revoked, units) = self.revoke_subtree(call, half);
+            receipt.revoked += revoked;
+            self.issue_again(call, half, units)
+        });
+        self.pair(cap, other);
+        Ok(Done::Renewed { cap, receipt })
+    }
+
+    /// The two halves are made in one entry, so they cannot be made in slices.
+    fn writing_half(&self, issue: &Issue, writes: u64) -> Result<Issue, Refusal> {
+        let most = EDITS_PER_CALL.min(self.holders_in_slice());
+        if issue.to.len() > most {
+            return Err(Refusal::over_limit("holders of edit capabilities in one call", most));
+        }
+        check_count(writes)?;
+        Ok(Issue { reads: writes, ..issue.clone() })
+    }
+
+    fn pair_all(&mut self, readers: Done, writers: &Done) -> Done {
+        if let (Done::Issued(readers), Done::Issued(writers)) = (&readers, writers) {
+            readers.iter().zip(writers).for_each(|(reads, writes)| self.pair(*reads, *writes));
+        }
+        readers
+    }
+}
