@@ -10,6 +10,7 @@ use countdown_model::Refusal;
 use countdown_wire::{Group, Home, Network, Tls};
 
 use crate::input::shown;
+use crate::naming::{Naming, OwnGrants};
 use crate::output::Output;
 
 /// What the global options chose.
@@ -20,12 +21,13 @@ pub struct Context {
     pub out: Output,
     /// The command may end access, so none of its calls waits behind a crowd.
     pub ends_access: bool,
+    pub own_grants: OwnGrants,
 }
 
 impl Context {
     /// The same options, for another device.
     pub fn at(&self, home: Home) -> Self {
-        Self { home, ..*self }
+        Self { home, ..self.clone() }
     }
 
     /// Refuses to go on as root in another user's home. What root stores there only root can read,
@@ -77,10 +79,13 @@ impl Context {
         countdown_publisher::Context { home: self.home.clone(), out }
     }
 
-    /// The capability with this id or prefix, set to wait for a slow peer rather than pay twice.
-    pub async fn capability(&self, id: &str) -> Result<Capability> {
-        let client = self.client()?;
-        Ok(client.capability(client.resolve(id).await?))
+    /// What to read under, by an id, its start or a share's name.
+    pub async fn capability(&self, text: &str) -> Result<Capability> {
+        Ok(self.naming(&self.client()?).reader(text).await?)
+    }
+
+    pub fn naming<'a>(&'a self, client: &'a Client) -> Naming<'a> {
+        Naming { client, own_grants: &self.own_grants, out: self.out }
     }
 
     /// Like [`Self::network`], but a mistyped `--home` does not become a new device.

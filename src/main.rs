@@ -9,6 +9,7 @@ mod input;
 mod lifetime;
 mod long_list;
 mod metrics;
+mod naming;
 mod outlet;
 mod output;
 mod reach;
@@ -55,7 +56,8 @@ static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} (wire {})", env!("CARGO_PKG_VERSION"), countdown_wire::PROTOCOL));
 const THREADS_END: Duration = Duration::from_millis(100);
 const GLOBAL: &str = "Global options";
-const AFTER_HELP: &str = "An id may be shortened to any unique prefix.
+const AFTER_HELP: &str =
+    "An id may be shortened to any unique prefix. To read or deliver, a share's name will do.
 
 Exit codes: 1 a local fault, 2 bad usage or input, 3 no such name, 4 revoked or not allowed,
 5 count used up, 6 unavailable (try later), 7 no copy verifies, or the file was replaced.";
@@ -87,7 +89,8 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     let home = cli.home.or_else(|| Some(dirs::data_dir()?.join("countdown")));
     let home = home.ok_or(Refusal::BadInput("this user has no data folder; pass --home".into()))?;
     let ends_access = cli.command.may_end_access();
-    let context = Context { home: Home::new(home), dial_from: cli.dial_from, out, ends_access };
+    let (home, own_grants) = (Home::new(home), Default::default());
+    let context = Context { home, dial_from: cli.dial_from, out, ends_access, own_grants };
 
     let runtime = threads::runtime()?;
     let result = runtime.block_on(cli.command.run(&context));

@@ -203,6 +203,15 @@ pub fn word(variant: impl Serialize) -> String {
     json!(variant).as_str().unwrap_or_default().into()
 }
 
+/// A scope in one short cell.
+pub fn brief(scope: &countdown_model::Scope) -> String {
+    let first = scope.items().take(2).collect::<Vec<_>>().join(", ");
+    match (scope.paths().len() + scope.frames().len()).saturating_sub(2) {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}
+
 /// What follows a write capability's state.
 pub fn rights(writes: Option<Rights>) -> &'static str {
     match writes {

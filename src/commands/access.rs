@@ -27,6 +27,9 @@ pub struct Access {
     /// List every capability, and not only the first 1,000
     #[arg(long)]
     all: bool,
+    /// List only the capabilities that are down to a tenth of what their latest top-up left
+    #[arg(long, conflicts_with = "by_team")]
+    low: bool,
     /// Print one row for each team, and one for the devices that have none
     #[arg(long)]
     by_team: bool,
@@ -42,8 +45,17 @@ impl Access {
         let parts = lookup.with_targets(&scope).await?.into_iter().map(|it| (None, it));
         let earlier = lookup.earlier_targets.iter().map(|(root, it)| (Some(*root), it.clone()));
         let parts = parts.chain(earlier).collect();
-        let most = if self.all || self.by_team { usize::MAX } else { LISTED };
-        let access = access_to(&client, &self.share, parts, most).await?;
+        let most = if self.all || self.by_team || self.low { usize::MAX } else { LISTED };
+        let mut access = access_to(&client, &self.share, parts, most).await?;
+        if self.low {
+            // A member's leaf has no count but its team's.
+            let teams = access.capabilities.iter().filter(|it| it.holder.is_team());
+            let teams = BTreeSet::from_iter(teams.map(|it| Some(it.id)));
+            let mut capabilities = access.capabilities;
+            capabilities.retain(|it| it.is_low && !teams.contains(&it.parent));
+            let count = capabilities.len() as u64;
+            access = oversight::Access { capabilities, count, ..<_>::default() };
+        }
         (if self.by_team { print_teams } else { print_each })(&access, context.out)?;
         let unlisted = access.count - access.capabilities.len() as u64;
         if unlisted > 0 {

@@ -15,10 +15,9 @@ use jiff::{Span, Timestamp};
 use serde_json::{Value, json};
 use tokio::spawn;
 
-use super::inspect::brief;
 use crate::context::Context;
 use crate::long_list::LongList;
-use crate::output::{counted, number, time, word};
+use crate::output::{brief, counted, number, time, word};
 
 const PAGES_AT_ONCE: usize = 4;
 

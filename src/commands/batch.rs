@@ -25,7 +25,7 @@ const CHILD_START: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Batch {
-    /// The write capability
+    /// The write capability, or a share's name
     cap: String,
     /// What the folder stands for in the share [default: the top]
     #[arg(long, value_name = "P")]

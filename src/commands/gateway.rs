@@ -17,7 +17,7 @@ pub const PARTS: &str = "parts";
 
 #[derive(clap::Args)]
 pub struct Gateway {
-    /// The capability to read under
+    /// The capability to read under, or a share's name
     cap: String,
     /// A loopback address; port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = daemon::LOOPBACK)]

@@ -30,7 +30,7 @@ const RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(
 
 #[derive(clap::Args)]
 pub struct Get {
-    /// The capability
+    /// The capability, or a share's name
     cap: String,
     /// The folder to write to. Files keep their paths in the share
     dest: PathBuf,
@@ -189,7 +189,9 @@ impl Get {
                 &inventory,
             )?;
         }
-        let mut copy = copy.recording(base);
+        let updates = (self.delete || self.watch) && !self.replace && !self.adopt;
+        let is_for_editing = updates && base.is_none() && capability.edits().await?;
+        let mut copy = copy.recording(base).for_editing(is_for_editing);
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;

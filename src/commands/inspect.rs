@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::revoke::holders;
 use crate::context::Context;
-use crate::output::{counted, link, number, rights, table, word};
+use crate::output::{brief, counted, link, number, rights, table, word};
 
 #[derive(clap::Args)]
 pub struct Caps {}
@@ -44,6 +44,9 @@ struct Described<'a> {
     version: Option<Hash>,
     follows: bool,
     writes: Option<Rights>,
+    /// Only a half of an edit capability has one.
+    other_half: Option<CapId>,
+    low: bool,
     paths: Vec<String>,
     pooled: bool,
     drawn: bool,
@@ -107,6 +110,11 @@ impl Show {
             ("leaf limit", number(cap.leaves.into())),
             ("worst leak", number(cap.worst_leak)),
         ];
+        if let Some(other) = cap.other_half {
+            let kind = if cap.follows { "write" } else { "read" };
+            let left = counted(client.show(other).await?.reads_left, kind);
+            rows.push(("other half", format!("{other}, with {left} left")));
+        }
         rows.extend((!cap.held_by.is_empty()).then(|| ("held by", holders(&cap.held_by))));
         rows.extend(scope_of(&cap.terms).items().map(|item| ("path", item)));
         let rows = rows.into_iter().map(|(label, value)| vec![label.into(), value]);
@@ -146,6 +154,8 @@ impl<'a> From<&'a CapView> for Described<'a> {
             share: &cap.share,
             version: Some(cap.terms.root).filter(|root| Rights::of(*root).is_none()),
             writes: Rights::of(cap.terms.root),
+            other_half: cap.other_half,
+            low: cap.is_low,
             follows: cap.follows,
             paths: scope_of(&cap.terms).items().collect(),
             pooled: cap.pooled,
@@ -171,21 +181,14 @@ fn own_count(cap: &CapView, units: u64) -> String {
     if cap.drawn { "-".into() } else { number(units) }
 }
 
-/// A scope in one short cell.
-pub fn brief(scope: &Scope) -> String {
-    let first = scope.items().take(2).collect::<Vec<_>>().join(", ");
-    match (scope.paths().len() + scope.frames().len()).saturating_sub(2) {
-        0 => first,
-        more => format!("{first} and {more} more"),
-    }
-}
-
 fn state(cap: &CapView) -> String {
     word(cap.state)
         + if cap.pooled { ", pooled" } else { "" }
         + &link(cap.label.as_deref())
         + if cap.follows { ", follows" } else { "" }
         + rights(Rights::of(cap.terms.root))
+        + if cap.other_half.is_some() { ", edits" } else { "" }
+        + if cap.is_low && cap.state == CapState::Live { ", low" } else { "" }
 }
 
 /// The subtree below `caps[0]`, depth first, each with the lines that lead to it.

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result, bail};
 use countdown_client::{Capability, Client};
 use countdown_content::Measure;
 use countdown_model::command::Issue;
@@ -69,8 +69,8 @@ pub struct TopUp {
     /// How many reads to add
     #[arg(long, value_name = "N", value_parser = count, required_unless_present_any = ["leaves", "writes"])]
     reads: Option<u64>,
-    /// How many writes to add, to a write capability
-    #[arg(long, value_name = "N", value_parser = count, conflicts_with = "reads")]
+    /// How many writes to add, to a write or edit capability
+    #[arg(long, value_name = "N", value_parser = count)]
     writes: Option<u64>,
     /// How many to add to its limit on leaves. Each can leak 64 more reads
     #[arg(long, value_name = "N", value_parser = small_count)]
@@ -90,8 +90,10 @@ struct Wanted {
     passes: Option<u64>,
     /// In place of --reads: a right to `put`. A file costs one for each MiB begun, and one for its name
     #[arg(long, value_name = "N", value_parser = count)]
-    #[arg(conflicts_with_all = ["reads", "passes", "dry_run"])]
     writes: Option<u64>,
+    /// A right to `get` each new version and to `submit` changes. Give both --reads and --writes
+    #[arg(long, requires = "writes")]
+    edit: bool,
     #[command(flatten)]
     paths: Paths,
     /// Most live capabilities in its subtree, itself included; each can leak 64 reads [default: 16]
@@ -125,15 +127,16 @@ impl Grant {
         follow: bool,
         link: AsLink,
     ) -> Self {
-        let (to, writes, dry_run, version, overwrite, may_be_made) = Default::default();
-        let wanted =
-            Wanted { to, reads, passes, writes, paths, leaves: Some(1), dry_run, link: Some(link) };
+        let (to, writes, edit, dry_run, version, overwrite, may_be_made) = Default::default();
+        let (leaves, link) = (Some(1), Some(link));
+        let wanted = Wanted { to, reads, passes, writes, edit, paths, leaves, dry_run, link };
         Self { share, version, follow, overwrite, wanted, may_be_made }
     }
 
-    pub async fn run(self, context: &Context) -> Result<()> {
+    pub async fn run(mut self, context: &Context) -> Result<()> {
         let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
-        if self.wanted.writes.is_some() {
+        self.follow |= self.wanted.edit;
+        if self.wanted.only_writes() {
             let rights = if self.overwrite { Rights::Overwrite } else { Rights::Create };
             let scope = paths_to_write(asked, &Scope::everything()).await?;
             let grant = async |issue| client.grant_writes(self.share.clone(), rights, issue).await;
@@ -270,6 +273,9 @@ impl Grant {
         }
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share.clone(), root, issue).await,
+            None if let Some(writes) = self.wanted.writes => {
+                client.grant_edit(self.share.clone(), issue, writes).await
+            }
             None if self.follow => client.grant_following(self.share.clone(), issue).await,
             None => client.grant(self.share.clone(), issue).await,
         };
@@ -296,15 +302,19 @@ impl Grant {
 impl Delegate {
     pub async fn run(self, context: &Context) -> Result<()> {
         let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
-        let parent = client.resolve(&self.cap).await?;
+        let (mut parent, only_writes) =
+            (client.resolve(&self.cap).await?, self.wanted.only_writes());
+        if self.wanted.writes.is_some() {
+            parent = client.half(parent, only_writes).await?;
+        }
         let contents = Contents::Listed(client.capability(parent));
-        issue.scope = match self.wanted.writes {
-            Some(_) => {
+        issue.scope = match only_writes {
+            true => {
                 paths_to_write(asked, &terms_of_kind(&client, parent, true).await?.scope).await?
             }
-            None => contents.resolve(&asked).await?,
+            false => contents.resolve(&asked).await?,
         };
-        if let Some(scope) = issue.scope.clone().filter(|_| self.wanted.writes.is_none()) {
+        if let Some(scope) = issue.scope.clone().filter(|_| !only_writes) {
             issue.scope = Some(self.with_kinds(&client, parent, scope, context.out).await?);
         }
         let mut measure = None;
@@ -324,7 +334,8 @@ impl Delegate {
             });
         }
         let delegate = async |issue| match self.wanted.writes {
-            Some(_) => client.delegate_writes(parent, issue, self.pooled).await,
+            Some(_) if only_writes => client.delegate_writes(parent, issue, self.pooled).await,
+            Some(writes) => client.delegate_edit(parent, issue, writes, self.pooled).await,
             None if self.pin => client.delegate_pinned(parent, issue, self.pooled).await,
             None => client.delegate(parent, issue, self.pooled).await,
         };
@@ -397,12 +408,32 @@ impl TopUp {
         let id = client.resolve(&self.cap).await?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
         let failed = |it| undecided(it, "see `countdown show` before you repeat it");
-        let topped_up = match (self.writes, self.leaves) {
-            (Some(writes), leaves) => client.top_up_writes(id, writes, leaves).await,
-            (None, Some(leaves)) => client.add_leaves(id, leaves, reads).await,
-            (None, None) => client.top_up(id, reads).await,
+        let add = async |cap, reads, writes| match (writes, self.leaves, reads) {
+            (Some(writes), leaves, _) => client.top_up_writes(cap, writes, leaves).await,
+            (None, Some(leaves), reads) => client.add_leaves(cap, leaves, reads).await,
+            (None, None, 0) => Ok(()),
+            (None, None, reads) => client.top_up(cap, reads).await,
         };
-        topped_up.map_err(failed)?;
+        let mut halves = None;
+        if self.writes.is_some() || self.leaves.is_some() {
+            let view = client.show(id).await?;
+            halves = view.other_half.map(|it| if view.follows { [id, it] } else { [it, id] });
+        }
+        match halves {
+            Some([reading, writing]) => {
+                add(reading, self.reads.unwrap_or(0), None).await.map_err(failed)?;
+                let added = add(writing, 0, self.writes).await.map_err(failed);
+                match self.reads.is_some() || self.leaves.is_some() {
+                    true => added.context("only the half that reads was topped up")?,
+                    false => added?,
+                }
+            }
+            None if self.reads.is_some() && self.writes.is_some() => {
+                let why = "only an edit capability has both kinds; give --reads or --writes";
+                bail!(Refusal::BadInput(why.into()))
+            }
+            None => add(id, reads, self.writes).await.map_err(failed)?,
+        }
         let mut value = json!({"id": id, "added": reads});
         let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
         added.extend(self.writes.map(|writes| counted(writes, "write")));
@@ -421,13 +452,24 @@ impl Wanted {
             Some(link) => vec![link.device.clone()],
             None => self.to.names()?,
         };
+        let has_reads = self.reads.or(self.passes).is_some();
+        if self.only_writes() && (has_reads || self.dry_run) {
+            let why = "--writes cannot be used with --reads, --passes or --dry-run, unless you add --edit";
+            return Err(Refusal::BadInput(why.into()));
+        } else if self.edit && !has_reads && !self.dry_run {
+            return Err(Refusal::BadInput("--edit needs --reads or --passes too".into()));
+        }
         let asked = self.paths.read()?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
         Ok((Issue { to, reads, scope: None, leaves: self.leaves }, asked))
     }
 
     fn needs_sizes(&self) -> bool {
-        self.reads.or(self.writes).is_none() || self.dry_run
+        !self.only_writes() && (self.reads.is_none() || self.dry_run)
+    }
+
+    fn only_writes(&self) -> bool {
+        self.writes.is_some() && !self.edit
     }
 
     /// Prints the plan, or else issues and prints the ids. `measure` is there if sizes are needed,

@@ -26,12 +26,11 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use serde_json::json;
 
-use super::inspect::brief;
 use super::revoke::describe;
 use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, shown};
-use crate::output::{Output, counted, number, table, word};
+use crate::output::{Output, brief, counted, number, table, word};
 use crate::reach::answers;
 
 #[derive(clap::Subcommand)]

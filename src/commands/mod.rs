@@ -43,6 +43,7 @@ mod share;
 mod shares;
 mod spelling;
 mod status;
+mod submit;
 mod team;
 mod top;
 mod trim;
@@ -132,6 +133,8 @@ pub enum Command {
     Get(get::Get),
     /// Deliver files under a write capability (a unit a MiB, and one a name)
     Put(put::Put),
+    /// Publish what you have changed in a fetched folder, as one version
+    Submit(submit::Submit),
     /// Hold the folder of a Python program's delivery
     #[command(hide = true)]
     Batch(batch::Batch),
@@ -202,7 +205,9 @@ impl Command {
         );
         let tidy = OptionFuture::from(tidies.then(|| revoke::abandoned_requests(context)));
         let may_outlast_failure = self.may_outlast_failure();
-        tokio::join!(self.dispatch(context), tidy).0.map_err(|error| {
+        let (outcome, _) = tokio::join!(self.dispatch(context), tidy);
+        context.own_grants.end().await;
+        outcome.map_err(|error| {
             match may_outlast_failure && error.downcast_ref().is_some_and(issue::is_undecided) {
                 true => error.context("the command may yet take effect"),
                 false => error,
@@ -259,6 +264,7 @@ impl Command {
             Self::Cat(command) => command.run(context).await,
             Self::Get(command) => command.run(context).await,
             Self::Put(command) => command.run(context).await,
+            Self::Submit(command) => command.run(context).await,
             Self::Batch(command) => command.run(context).await,
             Self::Receive(command) => command.run(context).await,
             Self::Gateway(command) => command.run(context).await,

@@ -27,7 +27,7 @@ const RECORDS: &str = "mounts";
 
 #[derive(clap::Args)]
 pub struct Mount {
-    /// The capability to read under
+    /// The capability to read under, or a share's name
     cap: String,
     /// An empty folder, which is made if it is missing
     dir: PathBuf,

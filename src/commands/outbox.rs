@@ -25,6 +25,8 @@ const PRIVATE: u32 = 0o700;
 pub struct Outbox {
     client: Client,
     cap: CapId,
+    /// As the user named it. An owner's own grant does not outlast the command.
+    typed: String,
     /// What the folder stands for in the share.
     to: Spelled,
     /// Holds `folder` and keeps it private, as a job may change that one's mode or replace it.
@@ -38,7 +40,8 @@ impl Outbox {
     /// Fails unless `cap` can write in `to`, so that no job runs in vain.
     pub async fn new(context: &Context, cap: &str, to: Spelled) -> Result<Self> {
         let client = context.client()?;
-        let cap = client.resolve(cap).await?;
+        let typed = cap.to_owned();
+        let cap = context.naming(&client).writer(cap, |it| it.reveals(to.path())).await?;
         let scope = client.writable(cap).await?;
         if !to.path().is_root() && (scope.covers(to.path()) || !scope.reveals(to.path())) {
             require_writable(&to, &scope)?;
@@ -59,6 +62,7 @@ impl Outbox {
         Ok(Self {
             client,
             cap,
+            typed,
             to,
             shelter: shelter.keep(),
             folder,
@@ -107,7 +111,7 @@ impl Outbox {
                 "" => String::new(),
                 path => format!(" --path {}", quoted(path)),
             };
-            format!("`countdown put {} {}{to}{}`", self.cap, shown(&self.folder), manner.words())
+            format!("`countdown put {} {}{to}{}`", self.typed, shown(&self.folder), manner.words())
         };
         let delivered =
             delivered.with_context(|| format!("the output was not delivered by {}", repeat()))?;

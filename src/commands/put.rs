@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use countdown_client::{Client, Delivered};
+use countdown_client::{Client, Delivered, Edit};
 use countdown_model::delivery::{Replace, Spelled, require_short_message};
 use countdown_model::{CapId, Hash, Refusal, escape};
 use indicatif::HumanBytes;
@@ -15,7 +15,7 @@ use crate::output::{Output, counted, number};
 
 #[derive(clap::Args)]
 pub struct Put {
-    /// The write capability
+    /// The write capability, or a share's name
     cap: String,
     /// A file, or a folder whose contents to deliver
     local: PathBuf,
@@ -25,6 +25,9 @@ pub struct Put {
     /// Replace the file only if its bytes have this BLAKE3 hash. Needs a grant with --overwrite
     #[arg(long = "if", value_name = "HASH", conflicts_with = "replace")]
     if_hash: Option<Hash>,
+    /// List what would be sent, and send nothing. The receiver is not asked, so it may yet refuse a name
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     manner: Manner,
 }
@@ -54,7 +57,7 @@ pub(super) struct Take {
     message: Option<String>,
 }
 
-fn message(text: &str) -> Result<String, Refusal> {
+pub(super) fn message(text: &str) -> Result<String, Refusal> {
     require_short_message(text).map(|()| text.into())
 }
 
@@ -88,7 +91,16 @@ pub(super) fn quoted(text: &str) -> String {
 impl Put {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (to, replace, client) = (self.target()?, self.replace()?, context.client()?);
-        let cap = client.resolve(&self.cap).await?;
+        let cap = context.naming(&client).writer(&self.cap, |it| it.reveals(to.path())).await?;
+        if self.dry_run {
+            let trim = trim::all_frames(&self.manner.take.trim)?;
+            let options = countdown_client::Put { replace, trim: trim.as_ref(), ..<_>::default() };
+            let changes = client.plan_put(cap, &self.local, to, options).await?;
+            if trim.is_some() {
+                context.out.note("only the receiver knows which frames --trim would delete");
+            }
+            return super::submit::print_edits(&Edit::all(&changes), context.out);
+        }
         let source = (&*self.local, &to);
         let delivered = send(&client, cap, source, replace, &self.manner, context.out).await?;
         context.out.result(&delivered, describe(&delivered))

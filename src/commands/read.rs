@@ -20,7 +20,7 @@ const GAPS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Ls {
-    /// The capability
+    /// The capability, or a share's name
     cap: String,
     /// A folder or a file [default: the top folder]
     path: Option<SharePath>,
@@ -37,7 +37,7 @@ pub struct Ls {
 
 #[derive(clap::Args)]
 pub struct Cat {
-    /// The capability
+    /// The capability, or a share's name
     cap: String,
     /// The file
     path: SharePath,

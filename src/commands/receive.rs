@@ -9,10 +9,10 @@ use countdown_publisher::{PublishingTurn, settle_deliveries};
 use countdown_publishing::Sharing;
 use serde_json::json;
 
-use super::inspect::brief;
 use super::scope::not_an_owner;
 use crate::context::Context;
 use crate::input::{Paths, shown};
+use crate::output::brief;
 use crate::reach;
 
 #[derive(clap::Args)]

@@ -40,7 +40,7 @@ const SIGNAL_CODES: i32 = 128;
 #[derive(clap::Args)]
 #[command(mut_group("Take", |group| group.requires("output")))]
 pub struct Run {
-    /// The capability to read under
+    /// The capability to read under, or a share's name
     cap: String,
     /// Mount on this empty folder, which is made if it is missing [default: a temporary one]
     #[arg(long, value_name = "DIR")]
@@ -79,6 +79,7 @@ impl Run {
 
         let mut signals = Signals::catch()?;
         let code = self.run_and_deliver(context, blocks, output, &mut signals).await?;
+        context.own_grants.end().await;
         // A shell's loop stops at Ctrl-C only if its child died of that.
         if signals.asked_to_stop() == Some(Signal::INT) && code == code_of(Signal::INT) {
             die_of(Signal::INT);

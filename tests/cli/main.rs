@@ -9,6 +9,7 @@ mod confirmed_work;
 mod copies;
 mod damage;
 mod divergence;
+mod editing;
 mod excludes;
 mod fairness;
 mod faults;

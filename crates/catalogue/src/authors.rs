@@ -27,6 +27,12 @@ impl Authors {
         self.versions.get(&(share, number)).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether a version of which it has nothing may have been delivered all the same.
+    pub fn may_have_forgotten(&self, share: ShareId, number: u64) -> bool {
+        self.bytes.get(&share).is_some_and(|bytes| *bytes > BYTES_PER_SHARE / 4)
+            && self.versions.range((share, 0)..(share, number)).next().is_none()
+    }
+
     /// Forgets the share's oldest to make room.
     pub fn add(&mut self, share: ShareId, number: u64, deliveries: Vec<Authored>) {
         let bytes = self.bytes.entry(share).or_default();

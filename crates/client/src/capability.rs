@@ -20,6 +20,7 @@ use crate::cache::{Lru, lru, trim};
 use crate::earlier_listings::EarlierListings;
 use crate::following::VersionFeed;
 use crate::handles::Handles;
+use crate::joint::Joint;
 use crate::listing::Listings;
 use crate::newest::Opened;
 use crate::peers::{Payer, Pool, Request, Stay};
@@ -67,6 +68,7 @@ struct Shared {
     leaves: Option<Arc<dyn Payer>>,
     /// Set by the first routes. `None` if the capability is pinned.
     feed: OnceLock<Option<VersionFeed>>,
+    joint: OnceLock<Joint>,
 }
 
 /// What is remembered of one version.
@@ -77,6 +79,8 @@ pub(crate) struct View {
     /// Granted folders in which something was verified.
     granted_folders: Mutex<Lru<SharePath, ()>>,
     listings: Listings,
+    /// The parts of a [joint](crate::joint) handle, in this version.
+    parts: Vec<Capability>,
 }
 
 /// What is remembered of a path.
@@ -94,8 +98,14 @@ pub(crate) struct Known {
 }
 
 impl View {
-    fn new(id: CapId, named: Option<Named>, cache_dir: Option<&Path>) -> Arc<Self> {
+    fn new(
+        id: CapId,
+        named: Option<Named>,
+        cache_dir: Option<&Path>,
+        parts: Vec<Capability>,
+    ) -> Arc<Self> {
         Arc::new(Self {
+            parts,
             named,
             paths: Mutex::new(lru()),
             granted_folders: Mutex::new(lru()),
@@ -132,8 +142,9 @@ impl Capability {
             opened,
             handles,
             feed: OnceLock::new(),
+            joint: OnceLock::new(),
         });
-        let view = View::new(id, None, cache_dir);
+        let view = View::new(id, None, cache_dir, Vec::new());
         Self {
             shared,
             view,
@@ -188,13 +199,14 @@ impl Capability {
 
     /// The capability as the group has it now. Free.
     pub async fn status(&self) -> Result<CapView, Refusal> {
-        queries::show(&self.shared.group, self.id()).await
+        let view = queries::show(&self.shared.group, self.id()).await?;
+        Ok(CapView { terms: self.with_joint_scope(view.terms), ..view })
     }
 
     /// The version and the paths that the capability is for. Free, and cached.
     pub async fn terms(&self) -> Result<Terms, Refusal> {
         let terms = self.route(&SharePath::root()).await?.table.terms().clone();
-        Ok(Terms { root: self.fixed_now().root(&terms), ..terms })
+        Ok(self.with_joint_scope(Terms { root: self.fixed_now().root(&terms), ..terms }))
     }
 
     /// When its version was published. Each version of a share is at least 2 s later than the one
@@ -276,7 +288,39 @@ impl Capability {
     }
 
     pub(crate) fn new_view(&self, named: Option<Named>) -> Arc<View> {
-        View::new(self.id(), named, self.shared.cache_dir.as_deref())
+        let parts = self.shared.joint.get().into_iter().flat_map(|it| &it.parts);
+        let parts = parts.map(|(_, part)| part.viewing(part.new_view(named))).collect();
+        View::new(self.id(), named, self.shared.cache_dir.as_deref(), parts)
+    }
+
+    /// Makes this handle, which must be unused, a joint one.
+    pub(crate) fn joining(self, parts: Vec<(Scope, Self)>) -> Result<Self, Refusal> {
+        let joint = Joint::new(parts, self.leaf_status())?;
+        self.shared.joint.get_or_init(|| joint);
+        Ok(self.viewing(self.new_view(None)))
+    }
+
+    /// None for an ordinary handle.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (&Scope, &Self)> {
+        let scopes = self.shared.joint.get().into_iter().flat_map(|it| &it.parts).map(|it| &it.0);
+        scopes.zip(&self.view.parts)
+    }
+
+    pub(crate) fn is_joint(&self) -> bool {
+        !self.view.parts.is_empty()
+    }
+
+    /// This capability and version, with all else as `other` has it.
+    pub(crate) fn in_manner_of(&self, other: &Self) -> Self {
+        let Self { shared, view, _stay, .. } = self.clone();
+        Self { shared, view, _stay, ..other.clone() }
+    }
+
+    fn with_joint_scope(&self, terms: Terms) -> Terms {
+        match self.shared.joint.get() {
+            Some(joint) => Terms { scope: joint.scope.clone(), ..terms },
+            None => terms,
+        }
     }
 
     pub(crate) fn viewing(&self, view: Arc<View>) -> Self {
@@ -284,7 +328,7 @@ impl Capability {
     }
 
     pub(crate) fn known(&self, path: &SharePath) -> Known {
-        self.view.paths.lock().get(path).cloned().unwrap_or_default()
+        self.keeper_of(path).view.paths.lock().get(path).cloned().unwrap_or_default()
     }
 
     pub(crate) fn remember_entry(&self, path: &SharePath, entry: FileEntry) {
@@ -448,12 +492,18 @@ impl Capability {
     pub(crate) async fn route(&self, path: &SharePath) -> Result<Arc<Route>, Refusal> {
         match self.known(path).route.filter(|route| !route.table.is_replaced()) {
             Some(route) => Ok(route),
-            None => self.route_by(path, Instant::now() + PROGRESS_LIMIT).await,
+            None => self.keeper_of(path).route_by(path, Instant::now() + PROGRESS_LIMIT).await,
         }
     }
 
+    /// The handle that has the route to `path`, and remembers what is there.
+    fn keeper_of(&self, path: &SharePath) -> &Self {
+        // The route to the top also tells a joint handle its versions.
+        if self.is_joint() && !path.is_root() { self.part_for(path).unwrap_or(self) } else { self }
+    }
+
     fn update(&self, path: &SharePath, change: impl FnOnce(&mut Known)) {
-        let mut paths = self.view.paths.lock();
+        let mut paths = self.keeper_of(path).view.paths.lock();
         change(paths.get_or_insert_mut_ref(path, Known::default));
         trim(&mut paths, MAX_PATHS);
     }

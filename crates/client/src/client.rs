@@ -9,6 +9,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, Hash, Name, Refusal};
 use countdown_wire::{Group, Home, Network, again_if_paused};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -143,6 +144,26 @@ impl Client {
             let handles = Arc::downgrade(handles);
             Capability::new(id, group, pool, cache_dir.as_deref(), opened, handles, None)
         })
+    }
+
+    /// One handle for several capabilities that follow the same share. It shows all their paths, and the
+    /// first that has a path pays for it. It ends when any of them does. Free.
+    pub async fn together(&self, ids: &[CapId]) -> Result<Capability, Refusal> {
+        // A cache sizes what it may waste by one count, so that should be the smallest.
+        let last = match ids {
+            [] => return Err(Refusal::BadInput("name at least one capability".into())),
+            [only] => return Ok(self.capability(*only)),
+            [.., last] => *last,
+        };
+        let open = async |part: Capability| Ok::<_, Refusal>((part.terms().await?, part));
+        let parts = try_join_all(ids.iter().map(|id| open(self.capability(*id)))).await?;
+        if parts.iter().any(|(terms, part)| part.is_pinned() || terms.share != parts[0].0.share) {
+            return Err(Refusal::BadInput("they must all follow the same share".into()));
+        }
+        let Inner { group, pool, cache_dir, opened, .. } = &*self.0;
+        let (group, pool, opened) = (group.clone(), pool.clone(), opened.clone());
+        Capability::new(last, group, pool, cache_dir.as_deref(), opened, Weak::new(), None)
+            .joining(parts.into_iter().map(|(terms, part)| (terms.scope, part)).collect())
     }
 
     /// Whether the link whose secret has this hash is live, and which capability it stands for.

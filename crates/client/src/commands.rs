@@ -302,7 +302,11 @@ impl Client {
         self.delegating(parent, command).await
     }
 
-    async fn delegating(&self, parent: CapId, command: Command) -> Result<Vec<CapId>, Refusal> {
+    pub(crate) async fn delegating(
+        &self,
+        parent: CapId,
+        command: Command,
+    ) -> Result<Vec<CapId>, Refusal> {
         with_leaf(self.group(), parent, || self.issuing_by_name(command.clone())).await
     }
 

@@ -150,6 +150,9 @@ impl Capability {
     /// What [`Self::stat`] would say, if that is in memory.
     pub fn cached_kind(&self, path: &SharePath) -> Option<Result<Kind, Refusal>> {
         let fixed = self.fixed_now();
+        if let Some(kind) = fixed.covering(path).and_then(|part| part.cached_kind(path)) {
+            return Some(kind);
+        }
         let known = fixed.known(path);
         if let Some(entry) = known.entry {
             return Some(Ok(Kind::File(entry)));
@@ -278,6 +281,7 @@ impl Capability {
     ) -> Result<Option<Spelled>, Refusal> {
         let listed = match self.inherit(&path).await {
             Some(listed) => Ok(Some(listed)),
+            None if self.is_joint() => self.list_parts(&path, most_pages).await,
             None => match self.list_all(&path, most_pages).await {
                 Err(refusal) if self.has_lost_its_version(&refusal) => {
                     self.list_if_unchanged(&path, refusal).await.map(Some)
@@ -364,17 +368,19 @@ impl Capability {
     pub fn has_listed(&self, folder: &SharePath) -> bool {
         let earlier = self.earlier_listings().and_then(|all| all.get(folder));
         matches!(earlier, Some((Listed::Folder { .. }, _)))
+            || self.parts().any(|(_, part)| part.has_listed(folder))
     }
 
     /// The entry of a file that was opened or listed in an earlier version, if it is the same in this
     /// fixed handle's. Free.
     pub async fn unchanged_file(&self, path: &SharePath) -> Result<Option<FileEntry>, Refusal> {
-        if self.feed().is_none() || self.has_listed(path) {
+        let this = self.covering(path).unwrap_or(self);
+        if this.feed().is_none() || this.has_listed(path) {
             return Ok(None);
         }
-        let Some(same_as) = self.earlier_first_page(path).await? else { return Ok(None) };
+        let Some(same_as) = this.earlier_first_page(path).await? else { return Ok(None) };
         let Some((Proven { listing: Listing::File(entry), .. }, _)) =
-            self.unchanged_page(path, 0, same_as).await?
+            this.unchanged_page(path, 0, same_as).await?
         else {
             return Ok(None);
         };

@@ -25,6 +25,7 @@ impl Capability {
             return kind;
         }
         Box::pin(self.in_one_version(|fixed| async move {
+            let fixed = fixed.covering(path).unwrap_or(&fixed);
             match fixed.listings().paid().entries < SINGLE_LOOK_UPS {
                 true => Ok(fixed.list(path).await?.kind()),
                 false => fixed.stat_among_others(path).await,

@@ -156,44 +156,47 @@ impl Capability {
             }
             _ => None,
         };
-        let mut request = self.request(operation);
+        let part = self.is_joint().then(|| self.part_for(path)).flatten();
+        let part = part.map(|part| Box::new(part.in_manner_of(self)));
+        let mut request = part.as_deref().unwrap_or(self).request(operation);
         if let Operation::Read { known_entry: true, .. } = request.operation {
             request.version = carried_to.or(request.version);
         }
         async move {
-            let began = self.began.as_ref().and_then(|began| began.lock().take());
+            let this = part.as_deref().unwrap_or(self);
+            let began = this.began.as_ref().and_then(|began| began.lock().take());
             let started = began.unwrap_or_else(Instant::now);
             let mut deadline = started + PROGRESS_LIMIT;
             let route = match route.filter(|route| !route.table.is_replaced()) {
                 Some(route) => route,
                 None => {
-                    self.route_cache().expect_request();
-                    let route = Box::pin(self.route_by(path, deadline)).await?;
+                    this.route_cache().expect_request();
+                    let route = Box::pin(this.route_by(path, deadline)).await?;
                     // On a crowded path, to get the routes at all was progress.
-                    deadline = self.group().extend(deadline).min(Instant::now() + PROGRESS_LIMIT);
+                    deadline = this.group().extend(deadline).min(Instant::now() + PROGRESS_LIMIT);
                     route
                 }
             };
-            self.require_fixed()?;
+            this.require_fixed()?;
             let refusal =
-                match self.serve(path, (request, bytes), route, deadline, &[], verify).await {
+                match this.serve(path, (request, bytes), route, deadline, &[], verify).await {
                     Ok((verified, _)) => return Ok(verified),
                     Err(refusal) => refusal,
                 };
             Err(match refusal {
                 // No peer will have that version again. A file that is known may yet be carried over.
-                Refusal::NotHere if entry.is_none() && self.is_behind() => {
-                    Box::pin(self.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
+                Refusal::NotHere if entry.is_none() && this.is_behind() => {
+                    Box::pin(this.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
                         .await
                 }
-                Refusal::Replaced(_) if entry.is_none() && self.is_too_old() => {
+                Refusal::Replaced(_) if entry.is_none() && this.is_too_old() => {
                     Refusal::Pruned(path.clone())
                 }
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
-                    Box::pin(self.explain(path, refusal)).await
+                    Box::pin(this.explain(path, refusal)).await
                 }
                 Refusal::Corrupt(_) | Refusal::Replaced(_) => {
-                    Box::pin(self.explain_no_copy(path, refusal, started)).await
+                    Box::pin(this.explain_no_copy(path, refusal, started)).await
                 }
                 _ => refusal,
             })

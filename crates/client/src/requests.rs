@@ -30,6 +30,7 @@ struct Pending {
     record: Option<Record>,
     /// It has issued capabilities that wait for a confirmation.
     has_lent: bool,
+    has_issued: bool,
     client: Client,
 }
 
@@ -85,6 +86,10 @@ impl Client {
     pub async fn provisionally<T, E: From<Refusal>>(
         work: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
+        // The outer work decides.
+        if PROVISIONAL.try_with(|_| ()).is_ok() {
+            return work.await;
+        }
         let issued = Arc::default();
         let value = PROVISIONAL.scope(Arc::clone(&issued), work).await?;
         let issued = std::mem::take(&mut *issued.lock());
@@ -119,8 +124,13 @@ impl Client {
         // A home that is full or read-only is no reason to refuse.
         let is_a_loan = LENT.try_with(|_| ()).is_ok();
         let record = self.in_folder(move |folder| Record::create(&folder, name, is_a_loan)).await;
-        let mut request =
-            Pending { name: Some(name), record, has_lent: false, client: self.clone() };
+        let mut request = Pending {
+            name: Some(name),
+            record,
+            has_lent: false,
+            has_issued: false,
+            client: self.clone(),
+        };
         let is_own = matches!(command, Command::GrantLookup { .. });
         let (answer, checked) = tokio::join!(self.group().named_command(name, command), check);
         let answer = match answer {
@@ -135,7 +145,7 @@ impl Client {
             _ = self.revoke_abandoned().await;
             return Err(refusal);
         }
-        request.has_lent = answer.is_ok() && !is_own;
+        (request.has_issued, request.has_lent) = (answer.is_ok(), answer.is_ok() && !is_own);
         match PROVISIONAL.try_with(Arc::clone) {
             Ok(issued) if answer.is_ok() => issued.lock().push(request),
             _ => request.settle().await?,
@@ -238,9 +248,9 @@ impl Pending {
     async fn settle(mut self) -> Result<(), Refusal> {
         if let Some(request) = self.name.filter(|_| self.has_lent) {
             self.client.plain(Command::ConfirmRequest { request }).await?;
-            if let Ok(locks) = LENT.try_with(Arc::clone) {
-                locks.lock().extend(self.record.take().map(|it| it.locked));
-            }
+        }
+        if let (true, Ok(locks)) = (self.has_issued, LENT.try_with(Arc::clone)) {
+            locks.lock().extend(self.record.take().map(|it| it.locked));
         }
         delete(self.record.take()).await.map_err(|error| {
             Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))

@@ -20,6 +20,7 @@ use super::Existing;
 use super::attributes::{has_attributes, is_executable, is_rounded_from, set_attributes};
 use super::disk::disk_refusal;
 use super::guard::{Guard, Rules};
+use super::index::Stamp;
 use super::marks::{Identity, Mark, is_another_users, keeps_modes};
 use super::working::{WORKING_PREFIX, look, open_in};
 use crate::Inventory;
@@ -123,9 +124,15 @@ impl Destination {
 
     /// Notes that `path` has its bytes, as of `stat` or else of now.
     pub fn on_done(&self, folder: &OwnedFd, path: &SharePath, stat: Option<Stat>) {
-        let Some(done) = &self.done else { return };
+        if self.done.is_none() && self.guard.is_none() {
+            return;
+        }
         let stat = stat.or_else(|| look(folder, self.spelled(path).as_ref()).ok()?);
-        done.lock().extend(stat.map(|stat| (path.clone(), status_time(&stat))));
+        let Some(stat) = stat else { return };
+        self.done.iter().for_each(|done| _ = done.lock().insert(path.clone(), status_time(&stat)));
+        if FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile {
+            self.guard.iter().for_each(|guard| guard.on_stamped(path, Stamp::of(&stat)));
+        }
     }
 
     /// Puts off a failure that concerns only one name in a user's folder, so that the rest arrives.

@@ -1,19 +1,21 @@
 //! Tells a `put` what its folder has fetched, so that it sends only the user's own changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_model::delivery::{Content, Replace};
-use countdown_model::{Origin, ShareId, SharePath};
+use countdown_model::{Origin, Refusal, ShareId, SharePath};
 use parking_lot::Mutex;
 
 use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
-use super::marks::{Claim, Identity, Mark, keeps_modes};
-use super::record::{Record, recorded_folder};
+use super::index::Row;
+use super::item::{Item, ItemKind};
+use super::marks::{Claim, Identity, Key, Mark, keeps_modes};
+use super::record::{Record, recorded_folder, recorded_shares};
 
 /// A folder into which this device has downloaded some share.
 pub struct Candidate {
@@ -53,7 +55,12 @@ impl Candidate {
         if local.strip_prefix(top).ok()?.to_str()?.parse::<SharePath>().ok()? != *to {
             return None;
         }
-        let opened = File::open(top).ok()?;
+        Self::at(cache_dir, top)
+    }
+
+    /// The copy whose top is the canonical `top`.
+    pub fn at(cache_dir: &Path, top: &Path) -> Option<Self> {
+        let opened = File::open(top.join(".")).ok()?;
         let identity = Identity::of_copy(&opened).ok()?;
         Some(Self {
             folder: recorded_folder(cache_dir, top, identity)?,
@@ -62,6 +69,10 @@ impl Candidate {
             keeps_modes: keeps_modes(&opened).ok()?,
             ignores_case: ignores_case(&opened.into(), false).ok()?,
         })
+    }
+
+    pub fn shares(&self) -> BTreeSet<ShareId> {
+        recorded_shares(&self.cache_dir, &self.folder)
     }
 
     /// `None` if it is a copy of another share.
@@ -155,6 +166,77 @@ impl Fetched {
         self.guard.save().ok();
     }
 
+    /// Lets a change replace just what the copy last had at `path`, and nothing if that is in doubt.
+    pub fn expected_at(&self, path: &SharePath) -> Replace {
+        match self.contents(path)[..] {
+            [only] if self.had_a_file_at(path) => Replace::IfStartsWith(only),
+            _ => Replace::Nothing,
+        }
+    }
+
+    /// Notes that the share has the `items` with these contents, and lacks the `deleted` files. They count as
+    /// downloaded from now on, so a later version replaces them without a word.
+    pub fn on_submitted(
+        &self,
+        items: &[(Item, Option<Content>)],
+        deleted: &[SharePath],
+    ) -> Result<(), Refusal> {
+        for (Item { path, local, kind }, content) in items {
+            let (path, mut record) = (path.path(), self.record.lock());
+            let mark = content.map_or(Mark::FOLDER, |it| Mark::file(it.hash));
+            record.settle(self.guard.place(path), as_written(mark, local), u64::MAX, |_| false);
+            let above = std::iter::successors(path.parent(), SharePath::parent);
+            for (folder, local) in above.zip(local.ancestors().skip(1)).filter(|it| !it.0.is_root())
+            {
+                let place = self.guard.place(&folder);
+                if !record.knows(place) {
+                    record.add(place, as_written(Mark::FOLDER, local));
+                }
+            }
+            drop(record);
+            if let (ItemKind::File(stamp), Some(content)) = (*kind, content) {
+                self.guard.note_executable(self.guard.place(path), Some(content.executable));
+                self.guard.on_placed(path, as_written(mark, local));
+                self.guard.on_stamped(path, stamp);
+            }
+        }
+        self.guard.update_index();
+        deleted.iter().for_each(|path| self.guard.note_executable(self.guard.place(path), None));
+        self.on_delivered(&[], deleted);
+        self.record.lock().save().map_err(|why| {
+            Refusal::LocalFault(format!(
+                "it is published, but {why}; submit again once that is mended"
+            ))
+        })
+    }
+
+    pub fn has_index(&self) -> bool {
+        self.record.lock().index().is_some_and(|it| it.exists())
+    }
+
+    pub(crate) fn indexed(&self) -> HashMap<SharePath, Row> {
+        self.record.lock().index().map(|it| it.read()).unwrap_or_default()
+    }
+
+    /// The same for all names that this disk takes for one.
+    pub(crate) fn key(&self, path: &SharePath) -> Key {
+        self.guard.place(path).key()
+    }
+
+    pub(crate) fn had_a_file_at(&self, path: &SharePath) -> bool {
+        self.contents(path).iter().any(|it| *it != Mark::FOLDER.content())
+    }
+
+    /// Whether a file whose stamp says that it has `content` needs no second look. A disk that keeps no modes
+    /// keeps no status times either.
+    pub(crate) fn has_surely(&self, path: &SharePath, content: [u8; 10]) -> bool {
+        let record = self.record.lock();
+        let mut marks = record.marks_at(self.guard.place(path)).map(|it| it.1).peekable();
+        self.keeps_modes
+            && marks.peek().is_some()
+            && marks.all(|it| it.content() == content && it != it.put())
+    }
+
     /// Whether `content` is surely the last that the copy had at `path`.
     fn has(&self, path: &SharePath, content: Mark) -> bool {
         self.contents(path) == [content.content()]
@@ -167,6 +249,10 @@ impl Fetched {
         let marks = record.marks_at(self.guard.place(path)).map(|(_, mark, _)| mark);
         Vec::from_iter(BTreeSet::from_iter(marks.filter(was_there).map(Mark::content)))
     }
+}
+
+fn as_written(mark: Mark, local: &Path) -> Mark {
+    File::open(local).and_then(|it| Identity::of(&it)).map_or(mark, |it| mark.written(it))
 }
 
 /// False if only a listing gave that mark.

@@ -15,6 +15,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, readlinkat};
 
+use super::index::{self, Row};
 use super::later::LaterCheck;
 use super::marks::{Claim, Identity, Key, Mark, is_another_users};
 use super::options::{Changes, FindSpared};
@@ -43,6 +44,8 @@ pub(super) struct Guard {
     pub later: LaterCheck,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
+    /// How each of those files looked then.
+    stamped: Mutex<Vec<(SharePath, Option<index::Stamp>)>>,
     /// The marks of what has been deleted.
     gone: Mutex<Vec<(Place, Mark)>>,
     /// Each name that has been deleted, also in a folder that went whole.
@@ -97,6 +100,7 @@ impl Guard {
             turns,
             later: LaterCheck::default(),
             placed,
+            stamped: Mutex::default(),
             gone,
             deleted: Mutex::default(),
             in_the_way,
@@ -203,6 +207,26 @@ impl Guard {
         self.placed.lock().push((self.place(path), mark));
     }
 
+    pub fn on_stamped(&self, path: &SharePath, stamp: Option<index::Stamp>) {
+        self.stamped.lock().push((path.clone(), stamp));
+    }
+
+    /// Adds the files that are in place to the copy's index, which is only an aid.
+    pub fn update_index(&self) {
+        let stamped = std::mem::take(&mut *self.stamped.lock());
+        let placed =
+            HashMap::<_, _>::from_iter(self.placed.lock().iter().map(|it| (it.0.key(), it.1)));
+        let row = |(path, stamp): (SharePath, _)| {
+            let content = placed.get(&self.place(&path).key())?.content();
+            Some((path, Row { content, stamp }))
+        };
+        let (rows, record) =
+            (Vec::from_iter(stamped.into_iter().filter_map(row)), self.record.lock());
+        if let Some(index) = record.index().filter(|it| !rows.is_empty() || !it.exists()) {
+            index.add(&rows, |path| record.knows(self.place(path))).ok();
+        }
+    }
+
     /// Whether the share had the file at `place` executable when the copy last followed it in that.
     /// `None` if the record cannot say.
     pub fn was_executable(&self, place: Place) -> Option<bool> {
@@ -257,6 +281,7 @@ impl Guard {
 
     /// Drops the marks of what is gone. The folders must be synced, or a power cut could bring it back.
     pub fn settle(&self) -> Result<(), Refusal> {
+        self.update_index();
         let mut record = self.record.lock();
         record.refresh();
         self.gone.lock().drain(..).for_each(|(place, mark)| record.remove(place, mark));

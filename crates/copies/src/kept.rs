@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -45,6 +45,7 @@ pub struct KeptCopy {
     extras: Extras,
     edits: Existing,
     adopts: bool,
+    is_for_editing: bool,
     spared: Option<FindSpared>,
     base: Option<BaseRecord>,
     has_published: bool,
@@ -116,6 +117,7 @@ impl KeptCopy {
             extras,
             edits: Existing::Refuse,
             adopts: false,
+            is_for_editing: false,
             spared: None,
             base: None,
             has_published: false,
@@ -139,6 +141,12 @@ impl KeptCopy {
     /// Any other file or link at a name that the version needs is kept under another name.
     pub fn adopting(self, adopts: bool) -> Self {
         Self { adopts, ..self }
+    }
+
+    /// An update then passes over each file that the share has not changed since the copy had it. It does
+    /// not read the file, and an edit of it is in nobody's way.
+    pub fn for_editing(self, is_for_editing: bool) -> Self {
+        Self { is_for_editing, ..self }
     }
 
     /// Whether its next update [adopts](Self::adopting).
@@ -307,18 +315,49 @@ impl KeptCopy {
         let folders = changed.clone();
         let swept = blocking(move || sweep.map_or(Ok(()), |it| it.run(&folders, true))).await;
         self.note_base(&visit.to, (Vec::new(), None), Arc::default(), swept.is_ok()).await?;
+        let (scopes, is_swept) = (visit.scopes.clone(), self.extras == Extras::Delete);
         let visit = blocking(move || swept.and_then(|()| visit.tidy_up()).map(|()| visit));
         let shortfall = visit.await?.end(shortfall).await?;
         self.abandoned.clear();
         self.adopts &= must_wait;
         let unswept = Vec::from_iter(changed.iter().filter(|_| must_wait).map(|it| it.0.clone()));
         self.known.folders.extend(changed);
+        if is_swept && !self.has_succeeded {
+            self.forget_what_both_lack(version, scopes).await?;
+        }
         self.known.doubt(unswept);
         let dead_links = shortfall.dead_links.iter().map(|(link, _)| link);
         let unwritten = shortfall.in_the_way.iter().chain(shortfall.clashes.iter().flatten());
         self.known.doubt(unwritten.chain(dead_links).chain(&shortfall.still_open).cloned());
         self.drop_old_listings(version).await?;
         Ok(self.updated(progress, shortfall))
+    }
+
+    /// A file that the user has moved away, and that has left the share too, is no longer the copy's. One that is
+    /// made there later is new.
+    async fn forget_what_both_lack(
+        &self,
+        version: &impl Remote,
+        scopes: Scopes,
+    ) -> Result<(), Refusal> {
+        let (record, top) = (self.record(version).await?, self.destination.clone());
+        let known = Known { folders: self.known.folders.clone(), ..Known::new(scopes.asked) };
+        blocking(move || {
+            let mut record = record.lock();
+            for path in record.index().map(|it| it.read()).unwrap_or_default().into_keys() {
+                let place = Place::of(&path, false);
+                if known.scope.covers(&path)
+                    && scopes.held.covers(&path)
+                    && known.lacks(&path)
+                    && top.join(path.as_str()).symlink_metadata().is_err()
+                {
+                    let marks = Vec::from_iter(record.marks_at(place));
+                    marks.into_iter().for_each(|(_, mark, _)| record.remove(place, mark));
+                }
+            }
+            record.save()
+        })
+        .await
     }
 
     /// What an update to `version` would delete. It changes nothing.
@@ -398,6 +437,11 @@ impl KeptCopy {
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<(Visit, Progress), Refusal> {
+        if self.is_for_editing && self.destination.exists() {
+            let (record, top) = (self.record(version).await?, self.destination.clone());
+            inventory =
+                blocking(move || Ok(without_unchanged(inventory, &record.lock(), &top))).await?;
+        }
         let (mut wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
         let mut sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
         self.known.keep_only(changed, &Done::new());
@@ -585,6 +629,20 @@ impl KeptCopy {
         })
         .await
     }
+}
+
+/// Leaves out the files that are there, and of which the copy last had the same bytes and mode.
+fn without_unchanged(mut inventory: Inventory, record: &Record, top: &Path) -> Inventory {
+    let index = record.index().map(|it| it.read()).unwrap_or_default();
+    inventory.files.retain(|(path, file)| {
+        let (place, content) = (Place::of(path, false), Mark::file(file.hash).content());
+        let is_unchanged = index.get(path).is_some_and(|it| it.content == content)
+            && record.knows(place)
+            && record.marks_at(place).all(|(_, mark, _)| mark.content() == content)
+            && record.has(place.of_mode(), Mark::EXECUTABLE) == file.attributes.executable;
+        !(is_unchanged && top.join(path.as_str()).symlink_metadata().is_ok_and(|it| it.is_file()))
+    });
+    inventory
 }
 
 /// The `wanted` files that can be copied from another name, but for hard-linked files' further names.

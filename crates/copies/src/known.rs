@@ -70,6 +70,13 @@ impl Known {
         paths
     }
 
+    /// Whether the folders that it knows show that the version has nothing at `path`.
+    pub fn lacks(&self, path: &SharePath) -> bool {
+        let lacks =
+            |(above, name)| self.folders.get(above).is_some_and(|it| find(it, name).is_none());
+        path.lineage().zip(path.parts()).any(lacks)
+    }
+
     /// All that the scope shows in the `changed` folders.
     pub fn names_in(&self, changed: &Changed) -> Vec<SharePath> {
         let shown = |path: &SharePath, entry: &Entry| {

@@ -20,10 +20,13 @@ mod fetched;
 mod first_names;
 mod folding;
 mod guard;
+mod index;
 mod inventory;
+mod item;
 mod kept;
 mod known;
 mod later;
+mod lock;
 mod marks;
 mod names;
 mod naming;
@@ -34,6 +37,7 @@ mod record;
 mod remote;
 mod reuse;
 mod shortfall;
+mod survey;
 mod sweep;
 mod tidy;
 mod transfer;
@@ -46,12 +50,15 @@ pub use attributes::{has_attributes, set_attributes, timestamps, write_sparsely}
 pub use by_hash::download_by_hash;
 pub use cut::without_cut;
 pub use fetched::{Candidate, Fetched, Standing};
+pub use index::Stamp;
 pub use inventory::Inventory;
+pub use item::{Item, ItemKind};
 pub use kept::{Extras, KeptCopy, Updated};
 pub use marks::Mark;
 pub use options::{Changes, Existing, Kept, Progress};
 pub use remote::{Folder, Remote};
 pub use shortfall::Shortfall;
+pub use survey::Survey;
 
 /// The folders that one walk lists side by side.
 pub const LISTINGS_AT_ONCE: usize = 8;

@@ -10,17 +10,18 @@
 //! copy's path has its own, which starts as the one that was used last.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use countdown_host::files;
 use countdown_model::{Hash, Origin, Refusal, Scope, ShareId, SharePath, escape};
 
 use super::folding::fold;
+use super::index::Index;
+use super::lock::lock;
 use super::marks::{Claim, Identity, Key, Mark};
 
 const MAGIC: &[u8] = b"countdown copy 1\n";
@@ -33,8 +34,6 @@ const SPARE_ROWS: usize = 1024;
 const MAX_ORPHANS: usize = 256;
 /// So many folders that take turns at one path keep their records.
 const MAX_TURNS: usize = 32;
-/// How often, and how far apart, a download tries for the lock that one which is stopped may hold.
-const LOCKING: (usize, Duration) = (5000, Duration::from_millis(2));
 
 type Row = (u8, Key, Key);
 
@@ -160,6 +159,10 @@ impl Record {
     /// The device's cache, in which the records have a folder.
     pub fn cache_dir(&self) -> Option<PathBuf> {
         Some(self.log.as_ref()?.path.parent()?.parent()?.into())
+    }
+
+    pub fn index(&self) -> Option<Index> {
+        Index::beside(&self.log.as_ref()?.path)
     }
 
     pub fn is_of(&self, identity: Identity) -> bool {
@@ -419,19 +422,17 @@ pub(super) fn recorded_folder(
     all.iter().any(is_here).then(|| folder.into())
 }
 
-fn folder_of(record: &Path) -> Option<PathBuf> {
-    Some(std::ffi::OsStr::from_bytes(header_of(record)?.strip_prefix(MAGIC)?).into())
+/// The shares that have records under the canonical `folder`.
+pub(super) fn recorded_shares(cache_dir: &Path, folder: &Path) -> BTreeSet<ShareId> {
+    let start = format!("{}-", blake3::hash(folder.as_os_str().as_bytes()));
+    let share = |record: fs::DirEntry| {
+        record.file_name().to_str()?.strip_prefix(&start)?.split('-').next()?.parse().ok()
+    };
+    cache_dir.join("copies").read_dir().into_iter().flatten().flatten().filter_map(share).collect()
 }
 
-pub(super) fn lock(folder: &Path) -> io::Result<File> {
-    let lock = File::open(folder)?;
-    for _ in 0..LOCKING.0 {
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCKING.1),
-            locked => return Ok(locked.map(|()| lock)?),
-        }
-    }
-    Err(io::Error::other("another download holds it, and may have been stopped"))
+fn folder_of(record: &Path) -> Option<PathBuf> {
+    Some(std::ffi::OsStr::from_bytes(header_of(record)?.strip_prefix(MAGIC)?).into())
 }
 
 /// Without its NUL.
@@ -472,7 +473,10 @@ fn prune(records: &Path, new: &Path) -> io::Result<()> {
     };
     let mut orphans: Vec<_> = all.iter().filter_map(orphan).collect();
     orphans.sort();
-    orphans.iter().rev().skip(MAX_ORPHANS).for_each(|(_, path)| _ = fs::remove_file(path));
+    for (_, path) in orphans.iter().rev().skip(MAX_ORPHANS) {
+        fs::remove_file(path).ok();
+        Index::beside(path).into_iter().for_each(Index::delete);
+    }
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::record::lock;
+use super::lock::lock;
 
 pub(super) struct Turns {
     /// The folder that is locked for a turn.

@@ -108,6 +108,12 @@ pub enum ToReceiver {
     /// Answered once the mirrors have these files, which the writer has delivered. It is free, and may
     /// only follow a request that has succeeded.
     AwaitMirrors { id: u64, files: Vec<AwaitedFile> },
+    /// Adds two changes for one unit: it deletes `from`, which has `content`, and writes that at `path`.
+    /// No bytes follow.
+    Move { id: u64, from: Spelled, path: Spelled, content: Content, replace: Replace },
+    /// Answered with `Left`: those of these names in the writer's paths that the share excludes. Each
+    /// comes with whether it is a folder. Free, as is the refusal of such a name.
+    ListExcluded { id: u64, names: Vec<(SharePath, bool)> },
 }
 
 /// One frame from a receiver. Each request ends in `Done`, `Committed`, `Busy` or `Refused`.
@@ -143,6 +149,10 @@ pub enum FromReceiver {
     },
     /// See [`HEARTBEAT`].
     Alive,
+    /// Ends a `Move` that has added nothing. Add its two changes one by one.
+    NotMoved {
+        id: u64,
+    },
 }
 
 /// Whether a receiver has given this name to a file that is staged or replaced. No share has one.

@@ -139,6 +139,9 @@ pub enum Query {
     /// `TeamSize`: how many devices the holder `team:NAME` has. `None` unless the caller is in it,
     /// manages it or owns a share.
     TeamSize(Name),
+    /// `Suspects`: the latest versions that may have changed `path`, newest first, as far as a following
+    /// capability can read back. Each has the root of the version before it, and who made it. For owners.
+    Suspects { share: Name, path: SharePath },
 }
 
 impl Query {
@@ -215,6 +218,7 @@ pub enum Answer {
     Invitations(Page<InvitationView>),
     Grants(Vec<CapId>),
     TeamSize(Option<u32>),
+    Suspects(Vec<(Hash, Vec<Name>)>),
 }
 
 /// Part of a long answer. Always fits one frame.

@@ -69,6 +69,26 @@ impl Owner for Deliveries {
             .await
     }
 
+    async fn last_changed_by(&self, share: &Name, path: &SharePath) -> Result<Vec<Name>, Refusal> {
+        let (library, path) = (self.library.clone(), path.clone());
+        let suspects = self.client.suspects(share.clone(), path.clone());
+        let (share, suspects) = tokio::try_join!(self.client.share(share.clone()), suspects)?;
+        on_a_thread(async move || {
+            let file_in = |root| {
+                let kind = library.catalog(share.id, root)?.kind_of(&path)?;
+                Ok::<_, LibraryError>(kind.and_then(|it| it.file()).map(|it| it.hash))
+            };
+            let newest = file_in(share.newest.root)?;
+            for (earlier, makers) in suspects {
+                if file_in(earlier)? != newest {
+                    return Ok(makers);
+                }
+            }
+            Ok(Vec::new())
+        })
+        .await
+    }
+
     async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal> {
         let turn = PublishingTurn::take(&self.context.home, share, folder).await?.into();
         Ok(Box::new(InTurn {

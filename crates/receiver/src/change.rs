@@ -8,15 +8,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use countdown_host::durable;
 use countdown_model::delivery::{Action, Content, Replace, Spelled};
 use countdown_model::limits::PATH_BYTES;
 use countdown_model::writing::Rights;
 use countdown_model::{Refusal, SharePath};
 use countdown_peer::Permit;
-use rustix::fs::{CWD, OFlags};
+use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 
 use crate::fitness::takes_name;
-use crate::hidden::{Hidden, staged_name};
+use crate::hidden::{Hidden, moved_name, staged_name};
 use crate::notes::{Entry, Written};
 use crate::owner::require_disks;
 use crate::renames::rename_if_free;
@@ -31,7 +32,9 @@ pub struct Change {
     pub sender: Arc<Sender>,
     pub path: Spelled,
     pub action: Action,
-    replace: Replace,
+    pub replace: Replace,
+    /// The file of which the staged one is a second name. The same delivery must delete that.
+    pub moved_from: Option<SharePath>,
     /// The file, once it is whole and synced. `None` also if the path had it already.
     pub staged: Option<Hidden>,
     hashed: Hashed,
@@ -58,7 +61,8 @@ enum Begun {
 
 impl Change {
     pub fn new(sender: Arc<Sender>, path: Spelled, action: Action, replace: Replace) -> Self {
-        Self { sender, path, action, replace, staged: None, hashed: None, written_elsewhere: None }
+        let (moved_from, staged, hashed, written_elsewhere) = Default::default();
+        Self { sender, path, action, replace, moved_from, staged, hashed, written_elsewhere }
     }
 
     /// Spends a unit on the name, and one on the `first` piece. What an earlier try has staged costs none.
@@ -75,6 +79,50 @@ impl Change {
                 Begun::Staged(staged) => return Ok(Some(staged)),
             }
         }
+    }
+
+    /// Spends a unit, and stages the file that `deletion` is to delete, by giving it a second name. `None` if
+    /// that file differs, either path is not as expected, or the disk makes no such link.
+    pub async fn begin_with(&mut self, mut deletion: Self) -> Result<Option<Self>, Stop> {
+        let permit = self.sender.writer.permit().await?;
+        self.on_disk(move |this| {
+            let linked = this.link(&mut deletion)?;
+            this.sender.spend(permit);
+            Ok(Ok(linked.then_some(deletion)))
+        })
+        .await
+    }
+
+    fn link(&mut self, deletion: &mut Self) -> io::Result<bool> {
+        let (sender, path) = (self.sender.clone(), self.path.path().clone());
+        let (store, cap) = (&sender.store, sender.writer.cap);
+        let Action::Write(content) = self.action else { return Ok(false) };
+        let both = [(path.clone(), self.action), (deletion.path.path().clone(), deletion.action)];
+        require_disks(&*sender.owner, store, both)?;
+        let name = moved_name(cap, &path, content);
+        let Some(_lock) = store.staged.try_lock(&name) else { return Ok(false) };
+        let (spot, place, is_staged) = self.find_place(name, content)?;
+        let (old, new) = (deletion.judge()?, self.judge_at(spot)?);
+        if (old.verdict, old.found) != (Verdict::Replace, Found::File(Some(content)))
+            || !matches!(new.verdict, Verdict::Create | Verdict::Replace)
+        {
+            return Ok(false);
+        }
+        self.note_staging(place.folder.clone())?;
+        store.layout.require_fit(&new.spot.folder, cap)?;
+        let staged = Spot::of_hidden(&store.layout, &place)?;
+        if is_staged {
+            staged.remove_file()?;
+        }
+        let (from, to) = (old.spot.at(), staged.at());
+        if linkat(from.0, from.1, to.0, to.1, AtFlags::empty()).is_err() {
+            return Ok(false);
+        }
+        self.note_staging(place.folder.clone())?;
+        staged.open()?.sync_all()?;
+        durable::sync_folder(&staged.folder)?;
+        (self.staged, self.moved_from) = (Some(place), Some(deletion.path.path().clone()));
+        Ok(true)
     }
 
     /// Spends a unit on one more piece.
@@ -137,14 +185,16 @@ impl Change {
     }
 
     /// For a conflict.
-    pub fn refusal(&self, judged: &Judged) -> Refusal {
+    pub fn refusal(&self, judged: &Judged) -> Stop {
+        let path = self.path.path();
         if !self.is_a_path_on_disk(&judged.spot) {
-            return judged.claim.refusal(self.path.path());
+            return Stop::conflict(path, self.replace, judged.claim.refusal(path));
         }
         Refusal::BadInput(format!(
             "`{}` is a path on the receiver's disk; grant and put paths from the top of the share",
             self.path
         ))
+        .into()
     }
 
     /// A repeat and a conflict each cost a unit, so that nobody can probe for nothing.
@@ -222,7 +272,7 @@ impl Change {
             _ => self.sender.spend(permit),
         }
         match judged.verdict {
-            Verdict::Conflict => Err(self.refusal(judged).into()),
+            Verdict::Conflict => Err(self.refusal(judged)),
             _ => Ok(Begun::Ready),
         }
     }

@@ -49,8 +49,17 @@ impl Delivery {
         mut changes: BTreeMap<SharePath, Change>,
         message: String,
     ) -> Result<Self, Refusal> {
-        let mut implied = BTreeSet::new();
+        let (mut implied, mut moved) = (BTreeSet::new(), BTreeSet::new());
         for (path, change) in &changes {
+            // Otherwise two names in the share would be one file, and an edit of either would change both.
+            if let Some(from) = &change.moved_from
+                && !(moved.insert(from)
+                    && changes.get(from).is_some_and(|it| it.action == Action::Delete))
+            {
+                return Err(Refusal::BadInput(format!(
+                    "`{from}` is moved, so it can have no other change"
+                )));
+            }
             let above = path.lineage().filter(|it| *it != path.as_str());
             for (above, its) in above.filter_map(|it| changes.get_key_value(it)) {
                 if its.action != Action::MakeFolder || change.action == Action::Delete {

@@ -38,6 +38,11 @@ pub fn staged_name(cap: CapId, path: &SharePath, content: Content) -> String {
     format!("{STAGED_PREFIX}{}-{}-{cap}", end_of(path), key_of(path, content))
 }
 
+/// For a second name of another file. No writer of bytes may take that for its own, as the first name would stay.
+pub fn moved_name(cap: CapId, path: &SharePath, content: Content) -> String {
+    format!("{STAGED_PREFIX}{}-moved{}-{cap}", end_of(path), key_of(path, content))
+}
+
 pub fn key_of(path: &SharePath, content: Content) -> String {
     let key = serde_json::to_vec(&(path, content)).expect("it is plain data");
     blake3::hash(&key).to_hex()[..32].into()

@@ -16,6 +16,7 @@ mod area;
 mod arrivals;
 mod batch;
 mod batches;
+mod blame;
 mod cases;
 mod change;
 mod delivery;
@@ -173,7 +174,8 @@ impl Receiver {
         let receiving = receiving?;
         let receiving = receiving.iter().find(|it| it.share_id == writer.terms.share);
         let Receiving { share, scope, .. } = receiving.ok_or(Refusal::NotHere)?;
-        let author = cap.map(|cap| cap.parent.filter(|_| cap.drawn).unwrap_or(cap.id))?;
+        let cap = cap?;
+        let author = cap.parent.filter(|_| cap.drawn).unwrap_or(cap.id);
         let area = self.areas().await?.remove(share).ok_or(Refusal::NotHere)?;
         let inbox = self.inbox(area).await?.ok_or_else(|| {
             let why = "the receiver's folder is missing; ask its owner to mount the disk, or to run \
@@ -187,6 +189,8 @@ impl Receiver {
             owner: self.owner.clone(),
             writer: writer.clone(),
             author,
+            client: self.client.clone(),
+            edits: cap.other_half.is_some(),
             arrival,
             other_receivers,
             has_paid: false.into(),

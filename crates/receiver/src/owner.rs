@@ -54,6 +54,9 @@ pub trait Owner: Send + Sync + 'static {
     /// The files that the newest version has among the `frames`.
     async fn frames(&self, share: &Name, frames: Scope) -> Result<Vec<SharePath>, Refusal>;
 
+    /// Who made the latest change to `path`. There are several if they shared a version, and none if that is unknown.
+    async fn last_changed_by(&self, share: &Name, path: &SharePath) -> Result<Vec<Name>, Refusal>;
+
     /// Waits until nothing else publishes `folder` or displaces its files. The turn ends with the publisher.
     async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal>;
 

@@ -172,7 +172,7 @@ impl Plan {
         let (Change { sender, action, .. }, Judged { spot, claim, verdict, .. }) = (change, judged);
         let (store, cap, action) = (&sender.store, sender.writer.cap, *action);
         if *verdict == Verdict::Conflict {
-            return Ok(Err(change.refusal(judged).into()));
+            return Ok(Err(change.refusal(judged)));
         } else if *verdict == Verdict::Repeat
             && action == Action::MakeFolder
             && !spot.is_an_empty_folder()?

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_host::Turn;
-use countdown_model::delivery::Action;
+use countdown_model::delivery::{Action, Replace};
 use countdown_model::{Backoff, Outcome, Refusal, SharePath};
 use countdown_wire::Home;
 use futures::future::join_all;
@@ -219,7 +219,11 @@ impl Publishing {
                     "refused the delivery of `{path}` to `{}`: {refusal}",
                     self.store.area.share
                 );
-                answer(vec![refused], Err(cannot_take(&path)));
+                let Planned { ready, plan } = refused;
+                let change = ready.delivery.changes.iter().find(|it| *it.path.path() == path);
+                let expected = change.map_or(Replace::Own, |it| it.replace);
+                drop(plan);
+                ready.answer(Err(Stop::conflict(&path, expected, cannot_take(&path))));
             }
         } else {
             answer(group, Err(self.for_writers(refusal)));

@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_client::Client;
+use countdown_model::delivery::Replace;
+use countdown_model::{CapId, Outcome, Refusal, SharePath};
 use countdown_peer::{Permit, Writer};
 
 use crate::arrivals::Arrival;
@@ -19,6 +21,37 @@ pub enum Stop {
     Busy,
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("{}", .0.refusal)]
+    Overtaken(Box<Overtaken>),
+}
+
+/// A change that expected another file at its path than there is.
+#[derive(Clone, Debug)]
+pub struct Overtaken {
+    pub path: SharePath,
+    pub expected: Replace,
+    /// It tells nothing of what is there, or who put it there.
+    pub refusal: Refusal,
+}
+
+impl Stop {
+    /// For a change at `path` that could not replace what it `expected`.
+    pub fn conflict(path: &SharePath, expected: Replace, refusal: Refusal) -> Self {
+        match expected {
+            Replace::IfStartsWith(_) | Replace::Nothing | Replace::NewToCopy => {
+                Self::Overtaken(Overtaken { path: path.clone(), expected, refusal }.into())
+            }
+            _ => Self::Refused(refusal),
+        }
+    }
+
+    pub fn is_bad_input(&self) -> bool {
+        match self {
+            Self::Busy => false,
+            Self::Refused(refusal) => refusal.outcome() == Outcome::BadInput,
+            Self::Overtaken(_) => true,
+        }
+    }
 }
 
 pub struct Sender {
@@ -28,6 +61,9 @@ pub struct Sender {
     /// Whose own the files become. For a team's member that is the team's capability, so that one node
     /// can redo the frame of another.
     pub author: CapId,
+    pub client: Client,
+    /// Whether its capability is half of an edit capability.
+    pub edits: bool,
     pub arrival: Arrival,
     pub other_receivers: OtherReceivers,
     /// Whether it has spent a unit since it last learned anything for nothing.
@@ -35,6 +71,12 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// Whether the writer may read the paths that it writes.
+    pub async fn may_read(&self) -> bool {
+        let (share, holder) = (self.store.area.share.clone(), self.writer.terms.holder);
+        self.edits || self.client.authority(share, holder).await.is_ok_and(|it| it.is_owner)
+    }
+
     pub fn spend(&self, permit: Permit) {
         permit.spend();
         self.has_paid.store(true, Relaxed);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_model::delivery::{Action, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Outcome, Refusal, Scope, SharePath, delivery, limits};
+use countdown_model::{Refusal, Scope, SharePath, delivery, limits};
 use countdown_peer::Writer;
 use countdown_publishing::Excludes;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
@@ -72,6 +72,7 @@ struct Ticket {
     id: u64,
     replies: mpsc::Sender<FromReceiver>,
     added: Added,
+    sender: Option<Arc<Sender>>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -153,6 +154,33 @@ impl Session {
         match message {
             ToReceiver::Add { id, path, action, replace } => {
                 self.on_add(self.ticket(id).await, (path, action, replace), piece).await?;
+            }
+            ToReceiver::Move { id, from, path, content, replace } => {
+                if self.added.lock().len() >= delivery::CHANGES {
+                    return Err(misuse("a delivery has too many changes"));
+                }
+                let moved = Replace::IfStartsWith(std::array::from_fn(|at| content.hash.0[at]));
+                let deletion = self.admit(from, Action::Delete, moved);
+                let change = self.admit(path, Action::Write(content), replace);
+                let (ticket, turn) = (self.ticket(id).await, self.turn_to_land().await);
+                let added = self.added.clone();
+                ticket.answer_later(async move {
+                    let (_turn, mut change) = (turn, change?);
+                    let Some(deletion) = change.begin_with(deletion?).await? else {
+                        return Ok(FromReceiver::NotMoved { id });
+                    };
+                    added.lock().extend([deletion, change].map(|it| (it.path.path().clone(), it)));
+                    Ok(FromReceiver::Done { id })
+                });
+            }
+            ToReceiver::ListExcluded { id, names } => {
+                let (ticket, excluded) = (self.ticket(id).await, self.excluded_among(names));
+                if let Ok(paths) = excluded.clone() {
+                    self.replies.send(FromReceiver::Left { id, paths }).await.ok();
+                }
+                ticket
+                    .answer(excluded.map(|_| FromReceiver::Done { id }).map_err(Stop::from))
+                    .await;
             }
             ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
             ToReceiver::ListLeft { id, trim } => {
@@ -279,7 +307,7 @@ impl Session {
             let delivery = Delivery::new(sender.clone(), added, message)?.prepare().await?;
             publishing.send(Ready { delivery, reply }).ok();
             let answer = replied.await.map_err(|_| Refusal::NoPeer)?;
-            if matches!(&answer, Err(Stop::Refused(why)) if why.outcome() == Outcome::BadInput) {
+            if answer.as_ref().is_err_and(Stop::is_bad_input) {
                 sender.pay_for_an_answer().await?;
             }
             let tally = answer?;
@@ -329,6 +357,13 @@ impl Session {
         }
     }
 
+    fn excluded_among(&self, names: Vec<(SharePath, bool)>) -> Result<Vec<SharePath>, Refusal> {
+        let (excludes, scope) = (&self.gate()?.excludes, &self.writer.terms.scope);
+        let hidden =
+            names.into_iter().filter(|it| scope.covers(&it.0) && excludes.hide(&it.0, it.1));
+        Ok(hidden.map(|it| it.0).collect())
+    }
+
     /// Judges a name by all that needs no look at the folder.
     fn admit(&self, spelled: Spelled, action: Action, replace: Replace) -> Result<Change, Refusal> {
         delivery::require_writable(&spelled, &self.writer.terms.scope)?;
@@ -347,7 +382,8 @@ impl Session {
 
     async fn ticket(&self, id: u64) -> Ticket {
         let (replies, added) = (self.replies.clone(), self.added.clone());
-        Ticket { id, replies, added, _place: turn(&self.unanswered).await }
+        let sender = self.gate().ok().map(|it| it.sender.clone());
+        Ticket { id, replies, added, sender, _place: turn(&self.unanswered).await }
     }
 
     /// Whether the writer may be waiting for an answer, with no piece left to send.
@@ -358,10 +394,14 @@ impl Session {
 
 impl Ticket {
     async fn answer(self, answer: Result<FromReceiver, Stop>) {
-        let reply = answer.unwrap_or_else(|stop| match stop {
-            Stop::Busy => FromReceiver::Busy { id: self.id },
-            Stop::Refused(refusal) => FromReceiver::Refused { id: self.id, refusal },
-        });
+        let refused = |refusal| FromReceiver::Refused { id: self.id, refusal };
+        let reply = match (answer, &self.sender) {
+            (Ok(reply), _) => reply,
+            (Err(Stop::Busy), _) => FromReceiver::Busy { id: self.id },
+            (Err(Stop::Refused(refusal)), _) => refused(refusal),
+            (Err(Stop::Overtaken(it)), Some(sender)) => refused(it.explained_to(sender).await),
+            (Err(Stop::Overtaken(it)), None) => refused(it.refusal),
+        };
         self.replies.send(reply).await.ok();
     }
 

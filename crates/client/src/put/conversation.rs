@@ -1,9 +1,9 @@
 //! One connection to a receiver, with all its changes in flight together.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
 
-use countdown_model::delivery::{self, FromReceiver, PIECE_BYTES, ToReceiver};
+use countdown_model::delivery::{self, Action, FromReceiver, PIECE_BYTES, ToReceiver};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::{CapId, Outcome, Refusal, SharePath};
@@ -30,6 +30,8 @@ struct Conversation<'a> {
     partial: BTreeSet<usize>,
     /// Those of them whose next piece the receiver has named.
     asked_for: VecDeque<(usize, u64)>,
+    /// For each file that is moved, the deletion of its old name. One request stands for both.
+    moves: HashMap<usize, usize>,
     /// The gravest so far.
     setback: Option<Setback>,
 }
@@ -57,9 +59,13 @@ pub async fn stage(
     tasks: &mut [Task],
     options: &Put<'_>,
 ) -> Result<(), Setback> {
-    let unsent = (0..tasks.len()).filter(|at| !tasks[*at].is_ready).collect();
+    let moves = moves_among(tasks);
+    let old_names = BTreeSet::from_iter(moves.values());
+    let unsent =
+        (0..tasks.len()).filter(|at| !tasks[*at].is_ready && !old_names.contains(at)).collect();
     let (unanswered, partial, asked_for, setback) = Default::default();
-    let mut all = Conversation { tasks, options, unsent, unanswered, partial, asked_for, setback };
+    let mut all =
+        Conversation { tasks, options, unsent, unanswered, partial, asked_for, moves, setback };
     let (heard, mut answers) = mpsc::channel(delivery::UNANSWERED);
     let ended = tokio::select! {
         ended = all.talk(&mut connection.writer, &mut answers) => ended,
@@ -70,6 +76,14 @@ pub async fn stage(
         all.note(refusal.into());
     }
     all.setback.map_or(Ok(()), Err)
+}
+
+fn moves_among(tasks: &[Task]) -> HashMap<usize, usize> {
+    let waiting = || tasks.iter().enumerate().filter(|(_, it)| !it.is_ready);
+    let deletions = waiting().filter(|(_, it)| it.change.action == Action::Delete);
+    let mut deletions = HashMap::<_, _>::from_iter(deletions.map(|(at, it)| (it.path(), at)));
+    let mut old_name = |task: &Task| deletions.remove(task.change.moved_from.as_ref()?);
+    waiting().filter_map(|(at, task)| Some((at, old_name(task)?))).collect()
 }
 
 /// Sends one request while no other is open. Returns its last answer, and the frames that it says are left.
@@ -116,7 +130,9 @@ impl Conversation<'_> {
     ) -> Result<(), Refusal> {
         while !(self.unsent.is_empty() && self.unanswered.is_empty()) {
             let next = self.next_request();
-            if let Some((request, at, offset)) = &next {
+            if let Some((request @ ToReceiver::Move { .. }, ..)) = &next {
+                socket.push(request).map_err(|_| Refusal::NoPeer)?;
+            } else if let Some((request, at, offset)) = &next {
                 let piece = read_piece(self.tasks[*at].change.clone(), *offset).await?;
                 socket.push_bytes(request, &piece).map_err(|_| Refusal::NoPeer)?;
                 self.tasks[*at].advance(offset + piece.len() as u64, self.options);
@@ -146,8 +162,12 @@ impl Conversation<'_> {
             && self.partial.len() < delivery::PARTIAL_FILES;
         let at = self.unsent.pop_front_if(|_| has_room)?;
         self.unanswered.insert(at);
-        self.partial.extend((self.tasks[at].size() > PIECE_BYTES).then_some(at));
         let Change { path, action, replace, .. } = self.tasks[at].change.clone();
+        if let Some((&old, content)) = self.moves.get(&at).zip(action.content()) {
+            let from = self.tasks[old].change.path.clone();
+            return Some((ToReceiver::Move { id: at as u64, from, path, content, replace }, at, 0));
+        }
+        self.partial.extend((self.tasks[at].size() > PIECE_BYTES).then_some(at));
         Some((ToReceiver::Add { id: at as u64, path, action, replace }, at, 0))
     }
 
@@ -164,6 +184,15 @@ impl Conversation<'_> {
                 }
                 return;
             }
+            FromReceiver::NotMoved { id } => {
+                let at = id as usize;
+                if let Some(old) = self.moves.remove(&at).filter(|_| self.unanswered.remove(&at)) {
+                    // No later try pays for it again.
+                    self.tasks[at].change.moved_from = None;
+                    self.unsent.extend([old, at].into_iter().filter(|_| self.setback.is_none()));
+                }
+                return;
+            }
             FromReceiver::Done { id } => (id, None),
             FromReceiver::Busy { id } => (id, Some(Setback::Busy)),
             FromReceiver::Refused { id, refusal } => (id, Some(escaped(refusal).into())),
@@ -173,9 +202,11 @@ impl Conversation<'_> {
         }
         self.partial.remove(&(id as usize));
         let Some(setback) = setback else {
-            let task = &mut self.tasks[id as usize];
-            task.advance(task.size(), self.options);
-            (task.is_ready, task.gain) = (true, task.size() + 1);
+            for at in [id as usize].into_iter().chain(self.moves.remove(&(id as usize))) {
+                let task = &mut self.tasks[at];
+                task.advance(task.size(), self.options);
+                (task.is_ready, task.gain) = (true, task.size() + 1);
+            }
             return;
         };
         // The next try sends the rest.

@@ -3,6 +3,7 @@
 mod conversation;
 mod edits;
 mod plan;
+mod submission;
 mod task;
 
 use std::path::Path;
@@ -18,13 +19,14 @@ use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, Receiving, Rights};
-use countdown_model::{Backoff, CapId, Name, Outcome, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{Backoff, CapId, Hash, Name, Outcome, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Connection;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use self::edits::Narrowed;
 pub use self::plan::Change;
+pub use self::submission::{Edit, Submission, WorkingCopy};
 pub use self::task::{Delivered, Put};
 use self::task::{Setback, Task, stopped};
 use crate::queries::{ask, ask_all};
@@ -40,6 +42,19 @@ struct Part {
     receives: Option<Scope>,
     /// Whether a commit has had no clear answer.
     is_in_doubt: bool,
+}
+
+/// For how long setbacks are borne.
+struct Patience {
+    /// Counts from the first setback since the last gain.
+    deadline: Option<Instant>,
+    retries: Backoff,
+}
+
+impl Patience {
+    fn new() -> Self {
+        Self { deadline: None, retries: Backoff::new(FIRST_RETRY, MAX_STALL) }
+    }
 }
 
 /// How far to take a [`Part`].
@@ -61,19 +76,11 @@ impl Client {
         to: impl Into<Spelled>,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        let (to, terms) = (target(local, to.into())?, self.write_terms(cap).await?);
-        let copy = self.copy_around(cap, local, to.path(), terms.share).await?;
-        let (local, scope, known) = (local.to_owned(), terms.scope.clone(), copy.clone());
-        let plan = move || plan::changes(&local, &to, &scope, options.replace, known.as_deref());
-        let changes = spawn_blocking(plan).await.map_err(stopped)??;
-        let Some(copy) = copy else { return self.deliver(cap, changes, options).await };
-
-        let (known, trim) = (copy.clone(), options.trim.cloned());
-        let narrow = move || {
-            let narrowed = edits::narrow(changes, &known, &terms.scope, trim.as_ref());
-            narrowed.inspect(|it| known.on_sending(&it.edits))
-        };
-        let Narrowed { sent, edits, unsent } = spawn_blocking(narrow).await.map_err(stopped)??;
+        let (Narrowed { sent, edits, unsent }, copy) =
+            self.plan_narrowed(cap, local, to.into(), options).await?;
+        let Some(copy) = copy else { return self.deliver(cap, sent, options).await };
+        let (known, sending) = (copy.clone(), edits.clone());
+        spawn_blocking(move || known.on_sending(&sending)).await.map_err(stopped)?;
         let (mut delivered, parts) = self.publish_parts(cap, sent, &options).await?;
         let tasks = parts.iter().flat_map(|it| &it.tasks);
         let deleted = tasks.filter(|it| it.change.action == Action::Delete).map(Task::path);
@@ -82,6 +89,38 @@ impl Client {
         self.await_parts(cap, parts, &options).await?;
         delivered.left.retain(|it| !unsent.contains(it));
         Ok(Delivered { unsent: unsent.len() as u64, ..delivered })
+    }
+
+    /// What [`Self::put`] would send, but for the deletions of a trim. It hashes the files, and is free.
+    pub async fn plan_put(
+        &self,
+        cap: CapId,
+        local: &Path,
+        to: impl Into<Spelled>,
+        options: Put<'_>,
+    ) -> Result<Vec<Change>, Refusal> {
+        Ok(self.plan_narrowed(cap, local, to.into(), options).await?.0.sent)
+    }
+
+    async fn plan_narrowed(
+        &self,
+        cap: CapId,
+        local: &Path,
+        to: Spelled,
+        options: Put<'_>,
+    ) -> Result<(Narrowed, Option<Arc<Fetched>>), Refusal> {
+        let (to, Terms { share, scope, .. }) = (target(local, to)?, self.write_terms(cap).await?);
+        let copy = self.copy_around(cap, local, to.path(), share).await?;
+        let (local, replace, trim) = (local.to_owned(), options.replace, options.trim.cloned());
+        let plan = move || {
+            let sent = plan::changes(&local, &to, &scope, replace, copy.as_deref())?;
+            let narrowed = match &copy {
+                Some(copy) => edits::narrow(sent, copy, &scope, trim.as_ref())?,
+                None => Narrowed { sent, ..Narrowed::default() },
+            };
+            Ok((narrowed, copy))
+        };
+        spawn_blocking(plan).await.map_err(stopped)?
     }
 
     /// The downloaded copy of `share` in which `local` has the path `to`.
@@ -211,7 +250,8 @@ impl Client {
         Ok(self.write_terms(cap).await?.scope)
     }
 
-    async fn write_terms(&self, cap: CapId) -> Result<Terms, Refusal> {
+    /// The same with its share.
+    pub async fn write_terms(&self, cap: CapId) -> Result<Terms, Refusal> {
         let Routes { terms, is_revoked, .. } = self.receivers(cap).await?;
         Rights::of(terms.root).ok_or_else(writing::only_reads)?;
         if is_revoked { Err(Refusal::Revoked) } else { Ok(terms) }
@@ -241,6 +281,15 @@ impl Client {
         ask!(self.group(), Query::Authors { share, number }, Authors)
     }
 
+    /// See [`Query::Suspects`].
+    pub async fn suspects(
+        &self,
+        share: Name,
+        path: SharePath,
+    ) -> Result<Vec<(Hash, Vec<Name>)>, Refusal> {
+        ask!(self.group(), Query::Suspects { share, path }, Suspects)
+    }
+
     /// What this device takes deliveries for.
     pub async fn receiving(&self) -> Result<Vec<Receiving>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Receiving { cursor }, Receiving)
@@ -254,7 +303,7 @@ impl Client {
         mut goal: Goal<'_>,
         options: &Put<'_>,
     ) -> Result<(), Refusal> {
-        let (mut deadline, mut retries) = (None, Backoff::new(FIRST_RETRY, MAX_STALL));
+        let mut patience = Patience::new();
         let gain = |part: &Part| part.tasks.iter().map(|it| it.gain).sum::<u64>();
         loop {
             let before = gain(part);
@@ -262,17 +311,29 @@ impl Client {
                 return Ok(());
             };
             if gain(part) > before {
-                deadline = None;
+                patience.deadline = None;
             }
-            let is_late = Instant::now() > *deadline.get_or_insert(Instant::now() + PROGRESS_LIMIT);
-            // A team's member goes on under the leaf that has replaced its own.
-            let is_renewed = setback == Refusal::Revoked.into() && self.writable(cap).await.is_ok();
-            if is_late || !(is_renewed || setback.is_passing()) {
-                let Setback::Refused(refusal) = setback else { return Err(busy()) };
-                return Err(self.explain(cap, part.tasks[0].path(), refusal).await);
-            }
-            sleep(retries.next_jittered(rand::random())).await;
+            self.before_another_try(cap, part.tasks[0].path(), setback, &mut patience).await?;
         }
+    }
+
+    /// Waits, or gives the refusal if no further try is worth it.
+    async fn before_another_try(
+        &self,
+        cap: CapId,
+        path: &SharePath,
+        setback: Setback,
+        Patience { deadline, retries }: &mut Patience,
+    ) -> Result<(), Refusal> {
+        let is_late = Instant::now() > *deadline.get_or_insert(Instant::now() + PROGRESS_LIMIT);
+        // A team's member goes on under the leaf that has replaced its own.
+        let is_renewed = setback == Refusal::Revoked.into() && self.writable(cap).await.is_ok();
+        if is_late || !(is_renewed || setback.is_passing()) {
+            let Setback::Refused(refusal) = setback else { return Err(busy()) };
+            return Err(self.explain(cap, path, refusal).await);
+        }
+        sleep(retries.next_jittered(rand::random())).await;
+        Ok(())
     }
 
     async fn try_once(

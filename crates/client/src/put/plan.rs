@@ -6,11 +6,11 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_content::{FileEntry, map_on_all_cores};
-use countdown_copies::Fetched;
+use countdown_copies::{Fetched, Item, ItemKind};
 use countdown_model::delivery::{
     Action, Content, Replace, Spelled, is_a_deleted_files_name, is_a_hidden_name, require_writable,
 };
-use countdown_model::{Refusal, Scope, escape};
+use countdown_model::{Refusal, Scope, SharePath, escape};
 
 /// What a delivery does at one path.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Change {
     pub path: Spelled,
     pub action: Action,
     pub replace: Replace,
+    /// A file that has the same bytes, and that the same delivery deletes. The bytes may then stay unsent.
+    pub moved_from: Option<SharePath>,
     /// Where a file's bytes are.
     local: PathBuf,
     /// That file's, from before it was hashed.
@@ -34,9 +36,31 @@ impl Change {
             path: path.into(),
             action: Action::Delete,
             replace,
+            moved_from: None,
             local: PathBuf::new(),
             stamp: None,
         }
+    }
+
+    /// It may replace nothing so far.
+    pub(super) fn of(Item { path, local, kind }: &Item) -> Result<Self, Refusal> {
+        if *kind == ItemKind::Other {
+            return Err(is_special(local));
+        }
+        Self::hashing(path.clone(), local.clone(), *kind != ItemKind::EmptyFolder, Replace::Nothing)
+    }
+
+    fn hashing(
+        path: Spelled,
+        local: PathBuf,
+        is_file: bool,
+        replace: Replace,
+    ) -> Result<Self, Refusal> {
+        let content =
+            is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
+        let (content, stamp) = content.unzip();
+        let action = content.map_or(Action::MakeFolder, Action::Write);
+        Ok(Self { path, action, replace, moved_from: None, local, stamp })
     }
 
     /// The file or folder that it was planned from. Empty for a deletion.
@@ -92,9 +116,7 @@ pub fn changes(
         {
             continue;
         } else if !kind.is_file() {
-            let why =
-                format!("`{}` is a link or a special file; put a copy in its place", shown(&local));
-            return Err(Refusal::BadInput(why));
+            return Err(is_special(&local));
         }
         if !copy.is_some_and(|it| it.knows(path.path())) {
             require_writable(&path, scope)?;
@@ -108,18 +130,7 @@ pub fn changes(
         let why = format!("two names for `{path}` differ only in Unicode form; rename one");
         return Err(Refusal::BadInput(why));
     }
-    let change = |(path, local, is_file): (_, PathBuf, bool)| {
-        let content =
-            is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
-        let (content, stamp) = content.unzip();
-        Ok(Change {
-            path,
-            action: content.map_or(Action::MakeFolder, Action::Write),
-            replace,
-            local,
-            stamp,
-        })
-    };
+    let change = |(path, local, is_file)| Change::hashing(path, local, is_file, replace);
     map_on_all_cores(found, change).into_iter().collect()
 }
 
@@ -149,6 +160,13 @@ fn stamp(status: &fs::Metadata) -> Stamp {
         status.len(),
         [status.mtime(), status.mtime_nsec(), status.ctime(), status.ctime_nsec()],
     )
+}
+
+fn is_special(local: &Path) -> Refusal {
+    Refusal::BadInput(format!(
+        "`{}` is a link or a special file; put a copy in its place",
+        shown(local)
+    ))
 }
 
 fn changed(local: &Path) -> Refusal {

@@ -1,14 +1,19 @@
 //! Publishes writers' deliveries, while their capabilities live.
 
+use std::collections::BTreeSet;
+
 use countdown_catalogue::authors::Authored;
 use countdown_model::command::Done;
 use countdown_model::delivery::require_short_message;
 use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery};
-use countdown_model::{Name, Refusal, ShareId};
+use countdown_model::{Hash, Name, Refusal, ShareId, SharePath};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
 use crate::state::Ledger;
+
+/// A receiver opens at most so many versions to find who changed a path. Their names fit a frame.
+const SUSPECTS: usize = 100;
 
 impl Ledger {
     /// A revocation and a commit have their order in the log, so nothing is published after its writer's end.
@@ -46,6 +51,28 @@ impl Ledger {
     ) -> Result<Vec<Authored>, Refusal> {
         let share = self.owned_share(by, name, "see who delivered its versions")?;
         Ok(self.authors.of(share, number).into())
+    }
+
+    /// A delivery changes only what lies within its common folder. An owner's version may change anything.
+    pub(crate) fn suspects(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        path: &SharePath,
+    ) -> Result<Vec<(Hash, Vec<Name>)>, Refusal> {
+        let share = self.owned_share(by, name, "see who delivered its versions")?;
+        let history = self.following.histories.get(&share).into_iter().flatten();
+        let makers = |number: u64| match self.authors.of(share, number) {
+            [] if self.authors.may_have_forgotten(share, number) => None,
+            [] => Some(vec![self.publication(share, number)?.by]),
+            all => {
+                let near = all.iter().filter(|it| path.is_within(&it.1.within));
+                Some(BTreeSet::from_iter(near.map(|it| it.0.clone())).into_iter().collect())
+            }
+        };
+        let earlier = history.rev().skip(1).map(|it| it.version);
+        let all = earlier.map_while(|it| Some((it.root, makers(it.number + 1)?)));
+        Ok(all.filter(|it| !it.1.is_empty()).take(SUSPECTS).collect())
     }
 
     fn with_author(&self, share: ShareId, delivery: &Delivery) -> Result<Authored, Refusal> {

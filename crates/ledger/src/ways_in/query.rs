@@ -37,6 +37,7 @@ impl Ledger {
             Query::Authors { share, number } => {
                 Answer::Authors(self.authors_of(by, share, *number)?)
             }
+            Query::Suspects { share, path } => Answer::Suspects(self.suspects(by, share, path)?),
             Query::Basis(name) => Answer::Basis(self.basis(by, name)?),
             Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
             Query::KeptVersions { share, after } => {

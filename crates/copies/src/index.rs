@@ -1,0 +1,135 @@
+//! The names of a copy's files, and how each looked when its bytes were last known.
+//!
+//! The [record](super::record) has only hashes of paths, so it cannot name a file that has gone, and it
+//! has no times. The index only saves work and supplies names: the record decides. So it is never synced,
+//! and a row that is lost or damaged costs a hash, or leaves a deletion unseen until the next download.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use countdown_host::files;
+use countdown_model::SharePath;
+use rustix::fs::Stat;
+
+use super::lock::lock;
+
+/// A second write within one tick of a disk's clock may move no time. FAT's tick is the longest.
+const TICK_SECONDS: u64 = 2;
+/// The first row has the length that the file had when it was last rewritten.
+const HEAD_BYTES: usize = 17;
+/// The file is rewritten once it has twice that length, and this much more.
+const SPARE_BYTES: u64 = 1 << 20;
+
+/// Changes whenever a file does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stamp([u8; 12]);
+
+/// The start of a file's hash, and the stamp at which it had that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Row {
+    pub content: [u8; 10],
+    pub stamp: Option<Stamp>,
+}
+
+/// A log of rows, each ended by a NUL. A later row of a path replaces an earlier one.
+pub(crate) struct Index(PathBuf);
+
+impl Stamp {
+    /// `None` for a file that was written just now.
+    pub(crate) fn of(it: &Stat) -> Option<Self> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().ok()?.as_secs() as i64;
+        let (modified, changed) = (it.st_mtime_nsec as i64, it.st_ctime_nsec as i64);
+        let parts = [it.st_ino as i64, it.st_size, it.st_mtime, modified, it.st_ctime, changed];
+        let hash = blake3::hash(parts.map(i64::to_le_bytes).as_flattened());
+        (now.abs_diff(it.st_mtime) > TICK_SECONDS)
+            .then(|| Self(std::array::from_fn(|at| hash.as_bytes()[at])))
+    }
+}
+
+impl Index {
+    /// All folders that take turns at one path share it, since a stamp tells their files apart.
+    pub fn beside(record: &Path) -> Option<Self> {
+        Some(Self(record.parent()?.parent()?.join("indexes").join(record.file_stem()?)))
+    }
+
+    pub fn exists(&self) -> bool {
+        self.0.exists()
+    }
+
+    pub fn read(&self) -> HashMap<SharePath, Row> {
+        let bytes = fs::read(&self.0).unwrap_or_default();
+        bytes.split(|byte| *byte == 0).filter_map(decode).collect()
+    }
+
+    /// If it rewrites the file, it keeps only the paths that are `known`.
+    pub fn add(
+        &self,
+        rows: &[(SharePath, Row)],
+        known: impl Fn(&SharePath) -> bool,
+    ) -> io::Result<()> {
+        let folder = self.0.parent().expect("it is in the cache");
+        files::private_folder(folder)?;
+        let _lock = lock(folder)?;
+        let mut file = File::options().read(true).append(true).create(true).open(&self.0)?;
+        let (mut head, length) = ([0; HEAD_BYTES - 1], file.metadata()?.len());
+        let last = file.read_exact_at(&mut head, 0).ok().and_then(|()| str::from_utf8(&head).ok());
+        let last = last.and_then(|it| u64::from_str_radix(it, 16).ok());
+        if last.is_some_and(|last| length <= last.saturating_mul(2).saturating_add(SPARE_BYTES)) {
+            // The first NUL ends a row that a kill has cut short.
+            return file
+                .write_all(&[&[0][..], &encode(rows.iter().map(|it| (&it.0, &it.1)))].concat());
+        }
+        let mut all = self.read();
+        all.retain(|path, _| known(path));
+        all.extend(rows.iter().cloned());
+        let (rows, staged) = (encode(all.iter()), self.0.with_added_extension("new"));
+        fs::write(&staged, [format!("{:016x}\0", rows.len()).into_bytes(), rows].concat())?;
+        fs::rename(staged, &self.0)
+    }
+
+    pub fn delete(self) {
+        fs::remove_file(self.0).ok();
+    }
+}
+
+fn encode<'a>(rows: impl Iterator<Item = (&'a SharePath, &'a Row)>) -> Vec<u8> {
+    let text = |(path, Row { content, stamp }): (&SharePath, &Row)| {
+        let stamp = stamp.map(|it| hex::encode(it.0)).unwrap_or_default();
+        format!("{} {stamp} {}\0", hex::encode(content), path.as_str())
+    };
+    rows.map(text).collect::<String>().into_bytes()
+}
+
+fn decode(row: &[u8]) -> Option<(SharePath, Row)> {
+    let mut parts = str::from_utf8(row).ok()?.splitn(3, ' ');
+    let content = hex::FromHex::from_hex(parts.next()?).ok()?;
+    let stamp = hex::FromHex::from_hex(parts.next()?).ok().map(Stamp);
+    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, stamp }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_row_of_a_path_counts_after_a_torn_row_and_a_rewriting() {
+        let cache = tempfile::tempdir().unwrap();
+        let index = Index::beside(&cache.path().join("copies/record.0")).unwrap();
+        let row = |path: &str, take| {
+            (path.parse().unwrap(), Row { content: [take; 10], stamp: Some(Stamp([take; 12])) })
+        };
+        index.add(&[row("a b\nc", 1), row("gone", 1)], |_| true).unwrap();
+        File::options().append(true).open(&index.0).unwrap().write_all(b"0101").unwrap();
+        index.add(&[row("a b\nc", 2)], |_| true).unwrap();
+        assert!(index.read() == HashMap::from([row("a b\nc", 2), row("gone", 1)]));
+
+        index.add(&vec![row("busy", 3); 30_000], |_| true).unwrap();
+        index.add(&[row("busy", 4)], |path| path.as_str() != "gone").unwrap();
+        assert!(index.read() == HashMap::from([row("a b\nc", 2), row("busy", 4)]));
+        assert!(fs::metadata(&index.0).unwrap().len() < 200);
+    }
+}

@@ -1,0 +1,143 @@
+//! Finds what may have changed in a copy, at the cost of one `stat` for each file.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use countdown_content::map_on_all_cores;
+use countdown_model::delivery::{Spelled, is_a_deleted_files_name};
+use countdown_model::{Refusal, SharePath, escape};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, openat, statat};
+
+use super::fetched::Fetched;
+use super::index::{Row, Stamp};
+use super::item::{Item, ItemKind};
+
+#[derive(Default)]
+pub struct Survey {
+    /// What is new, and the files that may have changed. In the order of their paths.
+    pub suspects: Vec<Item>,
+    /// The files that the copy has had, and lacks. In order.
+    pub missing: Vec<SharePath>,
+}
+
+/// What one folder holds.
+#[derive(Default)]
+struct Listing {
+    items: Vec<Item>,
+    folders: Vec<(Spelled, PathBuf)>,
+}
+
+impl Fetched {
+    /// Looks at all that is at or below `within`, in the copy at `top`. It follows no link.
+    pub fn survey(&self, top: &Path, within: &[Spelled]) -> Result<Survey, Refusal> {
+        let index = self.indexed();
+        let (mut survey, mut seen) = (Survey::default(), HashSet::new());
+        for item in items_at(top, within)? {
+            let path = item.path.path();
+            if !seen.insert(self.key(path)) {
+                let why = format!("two names for `{path}` differ only in Unicode form; rename one");
+                return Err(Refusal::BadInput(why));
+            }
+            if !self.is_as_it_was(&item, &index) {
+                survey.suspects.push(item);
+            }
+        }
+        let is_missing = |path: &SharePath| {
+            within.iter().any(|it| path.is_within(it.path()))
+                && !seen.contains(&self.key(path))
+                && self.had_a_file_at(path)
+        };
+        survey.missing = index.into_keys().filter(is_missing).collect();
+        survey.missing.sort_unstable();
+        survey.suspects.sort_unstable_by(|one, other| one.path.cmp(&other.path));
+        Ok(survey)
+    }
+
+    fn is_as_it_was(&self, item: &Item, index: &HashMap<SharePath, Row>) -> bool {
+        let path = item.path.path();
+        match item.kind {
+            ItemKind::File(stamp) => index.get(path).is_some_and(|row| {
+                stamp.is_some() && row.stamp == stamp && self.has_surely(path, row.content)
+            }),
+            ItemKind::EmptyFolder => path.is_root() || self.has_folder(path),
+            ItemKind::Other => item.local.read_link().is_ok_and(|it| self.has_link(path, &it)),
+        }
+    }
+}
+
+fn items_at(top: &Path, within: &[Spelled]) -> Result<Vec<Item>, Refusal> {
+    let mut start = Listing::default();
+    for path in within {
+        let local = top.join(path.text());
+        match statat(CWD, &local, AtFlags::SYMLINK_NOFOLLOW).map_err(io::Error::from) {
+            Ok(stat) => start.add(path.clone(), local, &stat),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(unreadable(&local, error)),
+        }
+    }
+    let Listing { mut items, mut folders } = start;
+    while !folders.is_empty() {
+        for listing in map_on_all_cores(std::mem::take(&mut folders), list) {
+            let listing = listing?;
+            items.extend(listing.items);
+            folders.extend(listing.folders);
+        }
+    }
+    Ok(items)
+}
+
+fn list((path, local): (Spelled, PathBuf)) -> Result<Listing, Refusal> {
+    let failed = |error: rustix::io::Errno| unreadable(&local, error.into());
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let folder = openat(CWD, &local, flags, Mode::empty()).map_err(failed)?;
+    let mut listing = Listing::default();
+    for entry in Dir::read_from(&folder).map_err(failed)? {
+        let entry = entry.map_err(failed)?;
+        let name = OsStr::from_bytes(entry.file_name().to_bytes());
+        if name == "." || name == ".." || is_never_shared(name) {
+            continue;
+        }
+        let local = local.join(name);
+        let text = name.to_str().ok_or_else(|| {
+            Refusal::BadInput(format!("the name `{}` is not valid UTF-8; rename it", shown(&local)))
+        })?;
+        match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(stat) => listing.add(path.join(text)?, local, &stat),
+            Err(rustix::io::Errno::NOENT) => {}
+            Err(error) => return Err(unreadable(&local, error.into())),
+        }
+    }
+    if listing.items.is_empty() && listing.folders.is_empty() {
+        listing.items.push(Item { path, local, kind: ItemKind::EmptyFolder });
+    }
+    Ok(listing)
+}
+
+impl Listing {
+    fn add(&mut self, path: Spelled, local: PathBuf, stat: &Stat) {
+        let kind = match FileType::from_raw_mode(stat.st_mode) {
+            FileType::Directory => return self.folders.push((path, local)),
+            FileType::RegularFile => ItemKind::File(Stamp::of(stat)),
+            _ => ItemKind::Other,
+        };
+        self.items.push(Item { path, local, kind });
+    }
+}
+
+/// Countdown's own records and working files, and the names of deleted files that are still open.
+fn is_never_shared(name: &OsStr) -> bool {
+    name == ".countdown"
+        || name.as_bytes().starts_with(b".countdown-")
+        || is_a_deleted_files_name(name)
+}
+
+fn unreadable(local: &Path, error: io::Error) -> Refusal {
+    Refusal::LocalFault(format!("cannot read `{}`: {error}", shown(local)))
+}
+
+fn shown(local: &Path) -> String {
+    escape(&local.to_string_lossy()).into_owned()
+}

@@ -1,0 +1,40 @@
+//! Edit capabilities, shares' names and `submit`.
+
+mod grants;
+mod guide;
+mod names;
+mod submitting;
+
+use std::fs;
+
+use crate::common::{Cluster, write};
+
+/// `admin` receives all of `reel`, in which the shots `a`, `b` and `c` each have the files `one` and `two`.
+fn studio(peers: usize) -> Cluster {
+    let cluster = Cluster::with(peers, 2);
+    for path in ["a/one", "a/two", "b/one", "b/two", "c/one", "c/two"] {
+        write(cluster.path("reel").join(path), path);
+    }
+    cluster.admin().ok("share reel --name reel");
+    cluster.admin().ok("receive reel");
+    cluster
+}
+
+fn grant_edit(cluster: &Cluster, to: &str, shot: &str) -> String {
+    cluster
+        .admin()
+        .ok(&format!("grant reel --to {to} --path {shot} --edit --reads 1k --writes 100"))
+}
+
+fn text(cluster: &Cluster, path: &str) -> String {
+    fs::read_to_string(cluster.path(path)).unwrap()
+}
+
+fn newest(cluster: &Cluster) -> serde_json::Value {
+    cluster.admin().json("shares")[0]["version"].clone()
+}
+
+#[track_caller]
+fn assert_says(told: &str, facts: &[&str]) {
+    facts.iter().for_each(|fact| assert!(told.contains(fact), "`{fact}` is not in: {told}"));
+}
