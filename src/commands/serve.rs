@@ -193,7 +193,12 @@ fn start_receiver(
         peer,
         client.clone(),
         home,
-        Arc::new(Deliveries { context: context.publishing(), client, library }),
+        Arc::new(Deliveries {
+            context: context.publishing(),
+            client,
+            library,
+            silent_mirrors: <_>::default(),
+        }),
     )
 }
 

@@ -57,7 +57,7 @@ pub use later_work::{
     ask_one_for_later_work, ask_what_is_set_aside, find_later_work, find_other_groups,
     has_names_of_later_work,
 };
-pub use offers::{OtherOffers, offer};
+pub use offers::{OtherOffers, SilentMirrors, offer};
 pub use other_groups::{describe_other_groups, in_stores, other_groups_folders};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};

@@ -39,12 +39,20 @@ type Running = Arc<Mutex<BTreeSet<Name>>>;
 
 /// The offers that were still under way when the first was taken. They carry on beside the publication.
 #[derive(Default)]
-pub struct OtherOffers(Option<JoinHandle<()>>);
+pub struct OtherOffers {
+    task: Option<JoinHandle<()>>,
+    /// A mirror that readers count on, if neither it nor any other has answered.
+    pub unanswered: Option<Name>,
+}
+
+/// The mirrors that did not answer a receiver's last dial in time. Its writers wait for them no more.
+#[derive(Clone, Default)]
+pub struct SilentMirrors(Arc<Mutex<BTreeSet<Name>>>);
 
 impl OtherOffers {
     /// Call it before the program ends, and under no lock, as a silent mirror takes the whole limit.
     pub async fn finish(self) {
-        if let Some(task) = self.0 {
+        if let Some(task) = self.task {
             task.await.ok();
         }
     }
@@ -52,13 +60,17 @@ impl OtherOffers {
 
 /// Offers the version `root`, which `library` has bound, to every device that will be a mirror once it is
 /// published. Returns when a mirror has taken it, and so have the running devices that may have the only
-/// copy of some file. Fails if no mirror takes it although readers count on one.
+/// copy of some file. Fails if no mirror takes it although readers count on one, unless none has answered
+/// and this device serves.
+///
+/// A caller that keeps track of `silent` mirrors waits only briefly for a dial, and not at all for theirs.
 pub async fn offer(
     client: &Client,
     home: &Home,
     library: Arc<Library>,
     share: &ShareView,
     root: Hash,
+    silent: Option<&SilentMirrors>,
 ) -> Result<OtherOffers, Refusal> {
     let (mut mirrors, myself) =
         tokio::try_join!(client.mirrors_and_publisher(share.name.clone()), client.myself())?;
@@ -73,13 +85,35 @@ pub async fn offer(
     sources.remove(&myself.name);
     let (client, list) = (client.clone(), WithdrawnList::of(home, &share.name, &share.creator));
     let running = Running::default();
-    let (seen, to) = (running.clone(), (client, library, list));
+    let (seen, to) = ((running.clone(), silent.cloned()), (client, library, list));
+    let mut open = BTreeSet::from_iter(mirrors.iter().map(|it| it.peer.clone()));
     let mut offers = stream::iter(mirrors)
         .map(move |mirror| offer_to(to.clone(), seen.clone(), mirror, root))
         .buffer_unordered(OFFERED)
         .boxed();
-    let mut failure = None;
-    while let Some((mirror, result)) = offers.next().await {
+    let (mut failures, began) = (Vec::new(), Instant::now());
+    loop {
+        let next = match silent {
+            Some(SilentMirrors(silent)) if open.is_disjoint(&running.lock()) => {
+                let patience =
+                    if open.is_subset(&silent.lock()) { Duration::ZERO } else { OTHERS_LIMIT };
+                match timeout_at(began + patience, offers.next()).await {
+                    Ok(next) => next,
+                    Err(_) if !open.is_disjoint(&running.lock()) => continue,
+                    Err(_) => {
+                        silent.lock().extend(open);
+                        let rest = async move { drop(timeout(OTHERS_LIMIT, offers.count()).await) };
+                        return Ok(OtherOffers {
+                            task: Some(tokio::spawn(rest)),
+                            unanswered: None,
+                        });
+                    }
+                }
+            }
+            _ => offers.next().await,
+        };
+        let Some((mirror, result)) = next else { break };
+        open.remove(&mirror.peer);
         sources.remove(&mirror.peer);
         // It may have only the few files that it published.
         if mirror.is_publisher {
@@ -98,17 +132,21 @@ pub async fn offer(
                 sources.remove(&mirror.peer);
             }
             let rest = async move { drop(timeout_at(deadline, offers.count()).await) };
-            return Ok(OtherOffers(Some(tokio::spawn(rest))));
+            return Ok(OtherOffers { task: Some(tokio::spawn(rest)), unanswered: None });
         };
         // An owner's device stays a mirror unasked when another publishes, and may well be off.
         if mirror.newest_in_use || !share.owners.contains(&mirror.peer) {
-            failure.get_or_insert((mirror.peer, why));
+            failures.push((mirror.peer, why));
         }
     }
     // After a restore a mirror with later work takes no offer, and waits for this publication.
-    let Some((peer, why)) = failure.filter(|_| share.unconfirmed.is_none()) else {
+    let gravest = failures.into_iter().min_by_key(|(_, why)| *why == Refusal::NoPeer);
+    let Some((peer, why)) = gravest.filter(|_| share.unconfirmed.is_none()) else {
         return Ok(OtherOffers::default());
     };
+    if why == Refusal::NoPeer && myself.address.is_some() {
+        return Ok(OtherOffers { task: None, unanswered: Some(peer) });
+    }
     let why = if why == Refusal::NoPeer {
         "it does not answer this device".into()
     } else {
@@ -141,13 +179,14 @@ fn sole_sources(all: &[Appointment], share: &ShareView) -> BTreeSet<Name> {
 
 async fn offer_to(
     (client, library, withdrawn): (Client, Arc<Library>, WithdrawnList),
-    running: Running,
+    (running, silent): (Running, Option<SilentMirrors>),
     mirror: Appointment,
     root: Hash,
 ) -> (Appointment, Result<(), Refusal>) {
     let offer = || async {
         let mut connection = dial(&client, mirror.endpoint.as_ref()).await?;
         running.lock().insert(mirror.peer.clone());
+        silent.iter().for_each(|it| _ = it.0.lock().remove(&mirror.peer));
         let said = call(&mut connection, &mirror.share, Upkeep::Offer(root)).await?;
         let said = withdrawn.give(&mut connection, said).await?;
         hand_over(&mut connection, library.clone(), (mirror.share_id, root), said).await.map(drop)

@@ -13,7 +13,7 @@ use countdown_receiver::Batch;
 use tokio::task::block_in_place;
 
 use super::Share;
-use super::round::proposal;
+use super::round::{Round, proposal};
 use super::start::Start;
 use super::withdrawals::Withdrawals;
 use crate::context::Context;
@@ -27,9 +27,9 @@ impl Share {
         library: &Library,
         start: &Start,
         shared: &Shared,
-        (replaced, delivered): (Vec<u64>, Option<&Batch>),
+        (replaced, round): (Vec<u64>, &Round),
     ) -> Result<OtherOffers> {
-        let (name, version) = (&self.name, shared.version);
+        let (name, version, delivered) = (&self.name, shared.version, round.delivered.as_deref());
         // The folder has a delivery's files only after the commit.
         let note = || match delivered {
             Some(_) => Ok(()),
@@ -82,7 +82,8 @@ impl Share {
         let has_other_peers = !share.appointments.is_empty() || start.is_by_another();
         if start.newest().is_some_and(|newest| newest != version) && has_other_peers {
             let library = Arc::new(context.library()?);
-            let offered = offer(client, &context.home, library, share, version.root).await;
+            let silent = round.silent_mirrors.as_ref();
+            let offered = offer(client, &context.home, library, share, version.root, silent).await;
             offers = if self.allow_unmirrored { offered.unwrap_or_default() } else { offered? };
         }
         note()?;

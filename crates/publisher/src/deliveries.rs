@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Library, LibraryError};
-use countdown_mirror::{Awaited, find_unmirrored, nudge};
+use countdown_mirror::{Awaited, SilentMirrors, find_unmirrored, nudge};
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, Scope, SharePath};
@@ -31,6 +31,7 @@ pub struct Deliveries {
     pub context: Context,
     pub client: Client,
     pub library: Arc<Library>,
+    pub silent_mirrors: SilentMirrors,
 }
 
 #[async_trait]
@@ -124,10 +125,11 @@ impl Publisher for InTurn {
         let (overlay, only) = (batch.overlay.clone(), batch.overlay.scope().clone());
         let share = Share::of_deliveries(&self.share, &self.folder, only.paths());
         on_a_thread(async move || {
-            let Deliveries { context, client, library } = owner;
+            let Deliveries { context, client, library, silent_mirrors } = owner;
             let round = Round {
                 only: Some(only.clone()),
                 delivered: Some(batch),
+                silent_mirrors: Some(silent_mirrors),
                 turn,
                 ..Round::default()
             };

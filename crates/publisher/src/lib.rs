@@ -104,6 +104,24 @@ impl Share {
         Ok(questions::require_none(&round::proposal(&shared).held)?)
     }
 
+    /// Makes the version that [`Self::publish_once`] would, and fails where that would before it tells anyone.
+    /// `show` gets its changes.
+    pub async fn dry_run(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        only: Option<Scope>,
+        show: impl FnOnce(&[countdown_publishing::Change]) -> Result<()>,
+    ) -> Result<()> {
+        let deletions = self.deletions(&only, None);
+        let round = Round { deletions, only, is_dry_run: true, ..Round::default() };
+        let (_, shared) = self.publish_quietly(context, client, library, &round).await?;
+        let proposal = round::proposal(&shared);
+        show(&proposal.merge.changes)?;
+        Ok(questions::require_none(&proposal.held)?)
+    }
+
     /// A watch that has published says which deletions are `due`.
     fn deletions(&self, only: &Option<Scope>, due: Option<BTreeSet<SharePath>>) -> Deletions {
         match due {

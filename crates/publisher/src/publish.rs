@@ -32,7 +32,7 @@ type Announced = (Arc<PublishingTurn>, Box<Start>, OtherOffers);
 enum Try {
     /// With the locks of its turn.
     Published(Arc<PublishingTurn>, Box<Start>, Shared, OtherOffers),
-    /// A watch found nothing to publish.
+    /// A watch found nothing to publish, or it was a dry run.
     Unchanged(Shared),
     /// Another owner published first.
     Overtaken(anyhow::Error),
@@ -52,6 +52,12 @@ impl Share {
         let Some((turn, start, offers)) = published else { return Ok(shared) };
         let version = shared.version;
         changes::tell_removed(proposal(&shared), context.out);
+        if let Some(peer) = &offers.unanswered {
+            context.out.note(format_args!(
+                "no mirror answers, such as `{peer}`; until one is back, this version can be read only \
+                 while this device serves"
+            ));
+        }
         if last.is_none() {
             changes::tell(proposal(&shared), &start, context.out);
             presence::forget_killed(&context.home, &self.name);
@@ -227,8 +233,11 @@ impl Share {
             withdrawals.require_no_untraced(&start, &self.folder, proposal).await?;
         }
         block_in_place(|| start.rules.require_current(&self.folder))?;
+        if round.is_dry_run {
+            return Ok(Try::Unchanged(shared));
+        }
         start.rules.keep_texts(&context.home)?;
-        let told = (replaced, round.delivered.as_deref());
+        let told = (replaced, round);
         let announced = self.announce(context, client, library, &start, &shared, told).await;
         let offers = match announced {
             Ok(offers) => offers,

@@ -25,6 +25,10 @@ pub(super) struct Round {
     pub undecided: Undecided,
     /// What writers have delivered, if it publishes that.
     pub delivered: Option<Arc<countdown_receiver::Batch>>,
+    /// Only a receiver has this, as its writers are waiting.
+    pub silent_mirrors: Option<countdown_mirror::SilentMirrors>,
+    /// It stops short of telling anyone.
+    pub is_dry_run: bool,
     /// The turn, if the caller has it already.
     pub turn: Option<Arc<PublishingTurn>>,
 }

@@ -169,6 +169,8 @@ impl Watch<'_> {
         let mut seen = looking.watcher.watched();
         seen.has_published = state.root.is_some();
         let round = Round {
+            is_dry_run: false,
+            silent_mirrors: None,
             only: only.clone(),
             deletions: share
                 .deletions(only, state.root.map(|_| state.deletions.due(Instant::now()))),

@@ -14,10 +14,14 @@ use crate::lifetime::Lifetime;
 impl Share {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, library) = (context.client()?, context.library()?);
+        let (is_dry_run, out) = (self.dry_run, context.out);
         let (share, context) = (countdown_publisher::Share::from(self), &context.publishing());
         share.check(context)?;
         let only = only(&share).await?;
-        if !share.watch {
+        if is_dry_run {
+            let show = |changes: &[_]| report::print_changes(changes, out);
+            return share.dry_run(context, &client, &library, only, show).await;
+        } else if !share.watch {
             return share.publish_once(context, &client, &library, only).await;
         }
         let lifetime = Lifetime::begin(&context.home)?.while_member_of(client.group());

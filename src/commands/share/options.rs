@@ -32,6 +32,9 @@ pub struct Share {
     /// Keep running, and publish each file once it is finished
     #[arg(long, conflicts_with = "wait")]
     watch: bool,
+    /// List what would change in the share, and publish nothing
+    #[arg(long, conflicts_with_all = ["wait", "watch"])]
+    pub(super) dry_run: bool,
     /// Keep what matches out of the share, for every owner. May be repeated
     #[arg(long = "exclude", value_name = "GLOB", value_parser = pattern)]
     excludes: Vec<String>,
@@ -59,7 +62,7 @@ pub struct Share {
     /// Publish files that were kept out before, or may have been
     #[arg(long, help_heading = ANSWERS)]
     allow_exposure: bool,
-    /// Publish although no mirror answers, or one still has the copy that was unshared
+    /// Publish although no mirror takes the version, or one still has the copy that was unshared
     #[arg(long, help_heading = ANSWERS)]
     allow_unmirrored: bool,
     /// Publish the rest if some files cannot be read or shared. The share keeps what it has there

@@ -5,14 +5,27 @@ use countdown_client::Client;
 use countdown_model::query::DeviceView;
 use countdown_model::ways::Ways;
 use countdown_publisher::{Audience, Share, count_deleted};
-use countdown_publishing::Shared;
+use countdown_publishing::{Change, Shared};
 use countdown_wire::async_trait;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
 use crate::input::shown;
-use crate::output::{Output, counted};
+use crate::output::{Output, counted, table};
 use crate::reach;
+
+/// The result of `--dry-run`.
+pub fn print_changes(changes: &[Change], out: Output) -> Result<()> {
+    let verb = |change: &Change| match change {
+        it if it.is_a_deletion() => "delete",
+        it if it.is_an_addition() => "add",
+        _ => "change",
+    };
+    let changes = changes.iter().filter(|it| !it.path.is_root());
+    let values = changes.clone().map(|it| json!({"change": verb(it), "path": it.path}));
+    let rows = changes.map(|it| vec![verb(it).into(), it.path.to_string()]);
+    out.lines(&json!({"changes": Vec::from_iter(values)}), table(&[], rows))
+}
 
 #[async_trait]
 impl Audience for Output {

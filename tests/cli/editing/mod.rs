@@ -3,6 +3,7 @@
 mod grants;
 mod guide;
 mod names;
+mod owners;
 mod submitting;
 
 use std::fs;

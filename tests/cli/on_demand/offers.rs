@@ -61,24 +61,34 @@ fn mirrors_of_separate_folders_each_serve_their_unchanged_files() {
 }
 
 #[test]
-fn a_version_that_no_mirror_takes_is_published_only_on_request_and_a_watch_waits() {
+fn a_version_that_no_mirror_takes_is_published_only_if_its_owner_serves_or_insists() {
     let cluster = Cluster::with(1, 1);
     let admin = cluster.admin();
     cluster.share(&[("f", 9)]);
     admin.ok("mirror add reel --to peer-1");
-    cluster.stop("peer-1");
+    ["peer-1", "admin"].into_iter().for_each(|node| cluster.stop(node));
     write(cluster.path("reel/second"), "day 2");
     assert!(admin.refused(6, "share reel --name reel").contains("--allow-unmirrored"));
     assert_eq!(admin.json("share reel --name reel --allow-unmirrored")["number"], 2);
 
-    let _watch = admin.start("share reel --name reel --watch");
+    cluster.restart("admin");
     write(cluster.path("reel/third"), "day 3");
+    let ran = admin.once_available("share reel --name reel");
+    assert!(ran.code == 0 && ran.stderr.contains("no mirror answers"), "{}", ran.stderr);
+    let _watch = admin.start("share reel --name reel --watch");
+    write(cluster.path("reel/fourth"), "day 4");
+    eventually("the watch has published", || {
+        (admin.json("versions reel")[0]["number"] == 4).then_some(())
+    });
+
+    cluster.stop("admin");
+    write(cluster.path("reel/fifth"), "day 5");
     eventually("the watch says why it waits", || {
         admin.ok("status").contains("no mirror of `reel` took").then_some(())
     });
     cluster.restart("peer-1");
     eventually("it has published", || {
-        (admin.json("versions reel")[0]["number"] == 3).then_some(())
+        (admin.json("versions reel")[0]["number"] == 5).then_some(())
     });
 }
 

@@ -1,5 +1,6 @@
 //! Brings a version's files into the store. It is the same for the newest and for any other.
 
+use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use countdown_content::{Files, Hashes, Manifest, Whence, object_path};
@@ -46,7 +47,7 @@ impl Attempt<'_> {
         if lacking.is_empty() {
             return Ok(());
         }
-        let stored = self.store(version, lacking).await;
+        let stored = self.store(version, lacking, false).await;
         let left = self.survey(root, scope, false).await?.ok_or_else(unreadable_record)?;
         stored.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
     }
@@ -86,12 +87,19 @@ impl Attempt<'_> {
             ready.map(|()| lacking)
         };
         let lacking = self.work(gather).await?;
-        let stored = if lacking.is_empty() { Ok(()) } else { self.store(newest, lacking).await };
+        let stored =
+            if lacking.is_empty() { Ok(()) } else { self.store(newest, lacking, true).await };
         self.revoke(|_| true).await.and(stored)
     }
 
     /// Makes objects of the `lacking` files of `version`, from this device's folders or from other peers.
-    async fn store(&self, version: Version, mut lacking: Files) -> Result<(), Refusal> {
+    /// They `are_awaited` if somebody has asked for just those.
+    async fn store(
+        &self,
+        version: Version,
+        mut lacking: Files,
+        are_awaited: bool,
+    ) -> Result<(), Refusal> {
         let (root, is_unasked) = (version.root, !self.appointment.is_deliberate);
         let disk_limit = DiskLimit::new(&self.share.home, self.appointment);
         disk_limit.charge(&self.replicator.client).await?;
@@ -99,9 +107,16 @@ impl Attempt<'_> {
         let copy_in = move |it: &Holding| {
             it.claim(root).and_then(|()| it.own.mark_version(root).map_err(local))?;
             disk_limit.require_to_fetch(&it.own.objects(), &lacking)?;
-            let room = if is_unasked { unasked::require_room(it, &lacking) } else { Ok(()) };
-            if room.is_err() {
-                lacking.retain(|(path, _)| asked_part.as_ref().is_some_and(|it| it.covers(path)));
+            let mut room = Ok(());
+            if is_unasked {
+                let mut chosen = lacking.clone();
+                room = match are_awaited {
+                    true => unasked::require_room(it, &chosen).inspect_err(|_| chosen.clear()),
+                    false => unasked::select(it, &mut chosen, version.bytes),
+                };
+                let chosen = HashSet::<_>::from_iter(chosen.into_iter().map(|it| it.0));
+                let is_asked = |path: &_| asked_part.as_ref().is_some_and(|it| it.covers(path));
+                lacking.retain(|(path, _)| chosen.contains(path) || is_asked(path));
             }
             it.copy_in(&mut lacking).map(|()| (lacking, room))
         };

@@ -1,0 +1,81 @@
+//! An owner's edit, and what it costs the other devices.
+
+use serde_json::json;
+
+use super::*;
+use crate::common::{MIB, eventually, noise};
+
+fn megabytes_in(cluster: &Cluster, home: &str) -> u64 {
+    let mut du = cluster.command("du");
+    let printed = du.args(["-sm", &format!("homes/{home}")]).output().unwrap().stdout;
+    String::from_utf8(printed).unwrap().split('\t').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_second_owners_submit_keeps_the_servers_folder_current_and_appoints_nobody() {
+    let cluster = studio(1);
+    let (server, laptop) = (cluster.admin(), cluster.device("peer-1"));
+    server.ok("owners reel --add peer-1");
+    laptop.ok("get reel lap --path a --delete");
+    write(cluster.path("lap/a/one"), "from the laptop");
+    assert_eq!(laptop.ok("submit lap"), "submitted: 1 changed");
+    assert_eq!(text(&cluster, "reel/a/one"), "from the laptop");
+    assert_eq!(server.json("mirror list reel"), json!([]));
+}
+
+#[test]
+fn a_second_owners_share_copies_its_edit_and_not_the_show() {
+    let cluster = Cluster::with(1, 1);
+    let (server, laptop) = (cluster.admin(), cluster.device("peer-1"));
+    cluster.share(&[("plate", 70 * MIB)]);
+    server.ok("owners reel --add peer-1");
+    let has_settled = || server.ok("mirror list reel").contains("unasked").then_some(());
+    write(cluster.path("lap/comp/b.nk"), "the laptop's");
+    laptop.ok("share lap --name reel --path comp/b.nk");
+    eventually("the server has what it will copy", has_settled);
+    cluster.share(&[("notes", 5)]);
+    eventually("so has the laptop", has_settled);
+    assert!(["admin", "peer-1"].into_iter().all(|home| megabytes_in(&cluster, home) < 35));
+
+    cluster.stop("peer-1");
+    let cap = cluster.grant(1000);
+    assert_eq!(cluster.agent(1).ok(&format!("cat {cap} comp/b.nk")), "the laptop's");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} plate")) == noise("plate", 70 * MIB));
+}
+
+#[test]
+fn deliveries_go_on_beside_a_mirror_that_is_cut_off_and_it_catches_up() {
+    let cluster = studio(1);
+    let (admin, ana) = (cluster.admin(), cluster.agent(1));
+    admin.ok("mirror add reel --to peer-1");
+    grant_edit(&cluster, "agent-1", "a");
+    ana.ok("get reel ana --delete");
+    cluster.pause("peer-1");
+    for take in ["first", "second"] {
+        write(cluster.path("ana/a/one"), take);
+        ana.ok("submit ana");
+    }
+    cluster.signal("peer-1", rustix::process::Signal::CONT);
+    write(cluster.path("ana/a/two"), "third");
+    ana.ok("submit ana --wait");
+    assert_eq!(fs::read(cluster.export("peer-1", "reel").join("a/one")).unwrap(), b"second");
+}
+
+#[test]
+fn a_dry_run_of_share_lists_the_changes_and_leaves_them_to_the_real_one() {
+    let cluster = studio(0);
+    let (admin, before) = (cluster.admin(), newest(&cluster));
+    write(cluster.path("reel/a/one"), "changed");
+    write(cluster.path("reel/b/new"), "new");
+    fs::remove_file(cluster.path("reel/c/two")).unwrap();
+    let changes = [("change", "a/one"), ("add", "b/new"), ("delete", "c/two")]
+        .map(|(change, path)| json!({"change": change, "path": path}));
+    for _ in 0..2 {
+        assert_eq!(admin.json("share reel --name reel --dry-run")["changes"], json!(changes));
+    }
+    write(cluster.path("other/f"), "another client's");
+    admin.ok("share other --name other --dry-run");
+    assert_eq!((admin.json("shares").as_array().unwrap().len(), newest(&cluster)), (1, before));
+    assert_eq!(admin.json("share reel --name reel")["deleted"], 1);
+    assert_eq!([admin.ok("cat reel a/one"), admin.ok("cat reel b/new")], ["changed", "new"]);
+}
