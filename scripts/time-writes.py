@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Times `put` to a receiver with a mirror, beside rsync and the disk itself, and checks each file.
 
-    scripts/time-writes.py target/release/countdown [small] [large] [farm] [reads] [one]
+    scripts/time-writes.py target/release/countdown [small] [large] [farm] [reads] [one] [edit]
+        [artists] [cut_off]
 
 Everything is made under $TMPDIR, which should be a real disk. `reads` needs the example
 `record-reads` from the same build.
@@ -13,6 +14,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import statistics
 import subprocess
 import tempfile
@@ -243,12 +245,102 @@ def one(studio: Studio, name: str, args: argparse.Namespace) -> str:
     return f"one file among {args.among}: {', '.join(medians)}"
 
 
+def median_and_worst(seconds: list[float]) -> str:
+    return f"{statistics.median(seconds) * 1000:.0f} ms, worst {max(seconds) * 1000:.0f}"
+
+
+def seconds_of(studio: Studio, line: str, device: str) -> float:
+    began = time.monotonic()
+    studio.run(line, device)
+    return time.monotonic() - began
+
+
+def edit(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    """One changed file in a copy of `--copy` files: by `submit`, and by `put --replace`."""
+    for shot in range(args.copy // 100):
+        make_files(studio.show / f"{name}/sh{shot:03}", [args.kib * KIB] * 100)
+    # A file that is fetched within 2 s of its last write is hashed again by the first `submit`.
+    time.sleep(3)
+    studio.run(f"share {studio.show} --name show --wait")
+    studio.run(f"grant show --to agent-1 --path {name} --edit --reads 10M --writes 10k")
+    copy, times = studio.top / "copy", {}
+    studio.run(f"get show {copy} --delete", "agent-1")
+    settle(studio.top)
+    for how in [f"submit {copy} -m fix", f"put show {copy} --replace"]:
+        taken = []
+        for turn in range(10):
+            path = f"{name}/sh{random.randrange(args.copy // 100):03}/frame.{turn:04}.exr"
+            (copy / path).write_bytes(os.urandom(100 * KIB))
+            taken.append(seconds_of(studio, how, "agent-1"))
+            assert filecmp.cmp(copy / path, studio.show / path, shallow=False)
+        times[how.split()[0]] = taken
+        if "submit" in how:
+            for idle in [f"submit {copy} --dry-run", f"get show {copy} --delete"]:
+                label = "comparing alone" if "submit" in idle else "an empty get"
+                times[label] = [seconds_of(studio, idle, "agent-1") for _ in range(5)]
+    figures = "; ".join(f"{how} {median_and_worst(taken)}" for how, taken in times.items())
+    return f"one file in a copy of {args.copy}: {figures}"
+
+
+def artists(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    """Each artist has a device and a shot of 50 files, and all submit one file at once."""
+    names = [f"artist{number:04}" for number in range(args.artists)]
+    for artist in names:
+        make_files(studio.show / name / artist, [4 * KIB] * 50)
+    studio.run(f"share {studio.show} --name show --wait")
+    for artist in names:
+        (studio.top / "invitation").write_text(studio.run(f"invite {artist}"))
+        studio.run(f"join {studio.top}/invitation", artist)
+        studio.run(f"grant show --to {artist} --path {name}/{artist} --edit --reads 1k --writes 1k")
+        studio.run(f"get show {studio.top / artist} --delete", artist)
+    figures = []
+    for label, message in [("with no message", ""), ("each with a message", "-m fix")]:
+        for artist in names:
+            changed = studio.top / artist / name / artist / "frame.0000.exr"
+            changed.write_bytes(os.urandom(100 * KIB))
+        settle(studio.top)
+        gate, opener = os.pipe()
+        held = ["sh", "-c", 'read -r _; exec "$@" > /dev/null', "artist"]
+        lean = os.environ | {"TOKIO_WORKER_THREADS": "1", "RAYON_NUM_THREADS": "1"}
+        lines = [studio.command(it, f"submit {studio.top / it} {message}") for it in names]
+        submits = [subprocess.Popen(held + line, stdin=gate, env=lean) for line in lines]
+        began = time.monotonic()
+        os.close(opener)
+        failed = sum(submit.wait() != 0 for submit in submits)
+        figures.append(f"{label} {time.monotonic() - began:.2f} s")
+        assert not failed, f"{failed} submits failed: {figures}"
+        for artist in names:
+            path = Path(name, artist, "frame.0000.exr")
+            assert filecmp.cmp(studio.top / artist / path, studio.show / path, shallow=False)
+    return f"{args.artists} artists at once: {', '.join(figures)}"
+
+
+def cut_off(studio: Studio, name: str, _: argparse.Namespace) -> str:
+    """Puts of one file, before and after the only mirror is frozen."""
+    nodes = json.loads((studio.top / "homes/cluster.json").read_text())["nodes"]
+    mirror = next(it["pid"] for it in nodes if it["name"] == "peer-1")
+
+    def put(turn: int) -> str:
+        local = make_files(studio.top / f"{name}{turn}", [KIB])
+        return ms_of(studio.put_command(local, local.name))
+
+    before = [put(turn) for turn in range(3)]
+    os.kill(mirror, signal.SIGSTOP)
+    try:
+        after = [put(turn) for turn in range(3, 7)]
+    finally:
+        os.kill(mirror, signal.SIGCONT)
+    return f"put with a mirror: {', '.join(before)}; once it is cut off: {', '.join(after)}"
+
+
 def main() -> None:
-    loads = {load.__name__: load for load in [small, large, farm, reads, one]}
+    every = [small, large, farm, reads, one, edit, artists, cut_off]
+    loads = {load.__name__: load for load in every}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("loads", nargs="+", choices=loads)
     defaults = {"runs": 3, "files": 2000, "mib": 2048, "jobs": 2000, "among": 1000}
+    defaults |= {"copy": 10_000, "kib": 256, "artists": 200}
     for option, default in defaults.items():
         parser.add_argument(f"--{option}", type=int, default=default, help=f"default: {default}")
     args = parser.parse_args()

@@ -30,9 +30,13 @@ impl Joint {
         let frames = parts.iter().flat_map(|it| it.0.frames()).cloned().collect();
         let mut _watchers = JoinSet::new();
         for (_, part) in &parts {
-            let (own, whole) = (part.leaf_status().clone(), status.clone());
+            let (part, whole) = (part.clone(), status.clone());
             _watchers.spawn(async move {
-                own.revoked().await;
+                let announced = async { part.feed()?.versions.after(u64::MAX).await.err() };
+                tokio::select! {
+                    () = part.leaf_status().revoked() => {}
+                    Some(_) = announced => {}
+                }
                 whole.learn_ended();
             });
         }

@@ -139,7 +139,7 @@ async fn run(holders: Arc<Holders>) {
 /// Writes at one receiver or at all, until a while after its revocation.
 async fn job(holders: &Holders, network: &dyn Network) -> Checked {
     let Holders { admin, dice, checker, .. } = holders;
-    let Ok(cap) = grant(holders, dice.pick(&[1, 65, 300, 100_000])).await else {
+    let Ok((cap, named)) = grant(holders, dice.pick(&[1, 65, EDITS, 100_000])).await else {
         sleep(AFTERMATH).await;
         return Ok(());
     };
@@ -154,7 +154,7 @@ async fn job(holders: &Holders, network: &dyn Network) -> Checked {
     let revocation = async {
         sleep(dice.wait(3_000)).await;
         checker.lock().cap(cap).doomed = true;
-        let receipt = eventually(|| holders.command(None, admin.revoke(cap))).await?;
+        let receipt = eventually(|| holders.command(None, admin.revoke(named))).await?;
         checker.lock().on_revoked(cap, receipt.outstanding);
         sleep(AFTERMATH).await;
         Ok(())
@@ -166,15 +166,24 @@ async fn job(holders: &Holders, network: &dyn Network) -> Checked {
     }
 }
 
-/// It is not among the checker's `issued`, so no reader picks it.
-async fn grant(holders: &Holders, writes: u64) -> Result<CapId, Refusal> {
+/// A grant of so many writes is half of an edit capability.
+const EDITS: u64 = 300;
+
+/// It is not among the checker's `issued`, so no reader picks it. Also gives the id that revokes it.
+async fn grant(holders: &Holders, writes: u64) -> Result<(CapId, CapId), Refusal> {
     let to = vec![name(holders.cast.holders[HOLDER])];
     let issue = Issue { to, reads: writes, scope: None, leaves: Some(1) };
-    let id = holders.admin.grant_writes(share(), Rights::Create, issue).await?[0];
+    let (id, named) = if writes == EDITS {
+        let reading = holders.admin.grant_edit(share(), issue, writes).await?[0];
+        (holders.admin.half(reading, true).await?, reading)
+    } else {
+        let id = holders.admin.grant_writes(share(), Rights::Create, issue).await?[0];
+        (id, id)
+    };
     let names = Names { writes: true, ..Names::default() };
     let cap = Cap { holder: HOLDER, names, least: writes, most: writes, ..Cap::default() };
     holders.checker.lock().caps.insert(id, cap);
-    Ok(id)
+    Ok((id, named))
 }
 
 /// Sends bursts over one connection. Returns how many operations were confirmed, and what ended them.
@@ -215,7 +224,7 @@ async fn write(holders: &Holders, network: &dyn Network, cap: CapId, to: HostId)
 async fn use_up_a_count(holders: Arc<Holders>) -> Checked {
     let network = port_as(&holders, holders.cast.holders[HOLDER]);
     let (count, peer) = (holders.dice.scale(1_000), holders.dice.pick(&receivers(&holders)));
-    let cap = eventually(|| grant(&holders, count)).await?;
+    let (cap, _) = eventually(|| grant(&holders, count)).await?;
     let end = write(&holders, &*network, cap, peer).await;
     ensure!(end == (count, Refusal::Exhausted), "a count of {count} writes ended as {end:?}");
     Ok(())

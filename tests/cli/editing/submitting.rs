@@ -88,8 +88,8 @@ fn a_rename_costs_one_unit_and_leaves_the_owners_folder_as_the_share() {
     admin.ok("share reel --name reel");
     assert_eq!(newest(&cluster), submitted);
     admin.ok("prune reel --keep 1");
-    admin.ok("share reel --name reel");
-    assert_eq!(newest(&cluster), submitted);
+    assert_eq!(cluster.path("reel/a/final.mov").metadata().unwrap().nlink(), 1);
+    assert!(cluster.agent(2).bytes("cat reel a/final.mov") == movie);
 
     // With another mode it is no longer that very file.
     rename(&cluster, "ana/a/one", "ana/a/tool");

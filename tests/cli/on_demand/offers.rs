@@ -119,7 +119,7 @@ async fn a_prune_between_the_offer_and_the_publication_leaves_the_offered_record
     let library = Arc::new(Library::open(Home::new(&admin.home).library_dir()).unwrap());
     let share = client.share("reel".parse().unwrap()).await.unwrap();
     let next = library.newest(share.id).unwrap().unwrap();
-    countdown_mirror::offer(&client, &Home::new(&admin.home), library, &share, next.root)
+    countdown_mirror::offer(&client, &Home::new(&admin.home), library, &share, next.root, None)
         .await
         .unwrap()
         .finish()
