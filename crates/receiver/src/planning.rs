@@ -67,7 +67,9 @@ impl Claims {
 
     /// Whether `path` is one of them, or lies above or below one.
     pub fn meet(&self, path: &SharePath) -> bool {
-        self.above.contains(path.as_str()) || path.lineage().any(|it| self.paths.contains_key(it))
+        (path.is_root() && !self.paths.is_empty())
+            || self.above.contains(path.as_str())
+            || path.lineage().any(|it| self.paths.contains_key(it))
     }
 
     fn add(&mut self, path: &SharePath, is_there: bool) {
@@ -97,19 +99,25 @@ impl Claims {
 pub fn plan(all: Vec<Ready>, shared: &Hashes) -> (Vec<Planned>, Vec<Ready>) {
     let (mut planned, mut rest, mut claims) =
         (Vec::<Planned>::new(), Vec::new(), Claims::default());
+    let (mut folders, mut described) = (Claims::default(), Claims::default());
     for mut ready in all {
-        // A message has a version to itself, so that it is known which changes it is about.
-        let has_message = |it: &Ready| !it.delivery.message.is_empty();
+        // The group keeps only each delivery's common folder. That must tell which changes a message is about.
+        let (within, has_message) = (ready.delivery.within(), !ready.delivery.message.is_empty());
         let is_full = planned.len() == DELIVERIES_PER_VERSION
             || claims.paths.len() + ready.delivery.changes.len() > CHANGES
-            || has_message(&ready)
-            || planned.first().is_some_and(|it| has_message(&it.ready));
+            || if has_message { &folders } else { &described }.meet(&within);
         if is_full && !planned.is_empty() {
             rest.push(ready);
             continue;
         }
         match plan_one(&mut ready.delivery, shared, &mut claims) {
-            Ok(Some(plan)) => planned.push(Planned { ready, plan }),
+            Ok(Some(plan)) => {
+                folders.add(&within, false);
+                if has_message {
+                    described.add(&within, false);
+                }
+                planned.push(Planned { ready, plan });
+            }
             Ok(None) => rest.push(ready),
             Err(stop) => ready.answer(Err(stop)),
         }
