@@ -7,11 +7,12 @@ use countdown_client::{Client, Delivered, Edit};
 use countdown_model::delivery::{Replace, Spelled, require_short_message};
 use countdown_model::{CapId, Hash, Refusal, escape};
 use indicatif::HumanBytes;
+use serde_json::json;
 
 use super::trim::{self, Trim};
 use crate::context::Context;
 use crate::input::require_a_name;
-use crate::output::{Output, counted, number};
+use crate::output::{Output, counted, number, table};
 
 #[derive(clap::Args)]
 pub struct Put {
@@ -99,7 +100,7 @@ impl Put {
             if trim.is_some() {
                 context.out.note("only the receiver knows which frames --trim would delete");
             }
-            return super::submit::print_edits(&Edit::all(&changes), context.out);
+            return print_edits(&Edit::all(&changes), context.out);
         }
         let source = (&*self.local, &to);
         let delivered = send(&client, cap, source, replace, &self.manner, context.out).await?;
@@ -152,6 +153,22 @@ pub(super) async fn send(
         out.note(note);
     }
     Ok(delivered)
+}
+
+/// The result of `--dry-run`.
+pub(super) fn print_edits(edits: &[Edit], out: Output) -> Result<()> {
+    let row = |edit: &Edit| match edit {
+        Edit::Add { path, bytes } => {
+            vec!["add".into(), format!("{path}"), HumanBytes(*bytes).to_string()]
+        }
+        Edit::Change { path, bytes } => {
+            vec!["change".into(), format!("{path}"), HumanBytes(*bytes).to_string()]
+        }
+        Edit::Rename { from, path } => vec!["rename".into(), format!("{from} -> {path}")],
+        Edit::Delete { path } => vec!["delete".into(), format!("{path}")],
+        Edit::MakeFolder { path } => vec!["add".into(), format!("{path}/")],
+    };
+    out.lines(&json!({"changes": edits}), table(&[], edits.iter().map(row)))
 }
 
 pub(super) fn describe(delivered: &Delivered) -> String {

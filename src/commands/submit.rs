@@ -5,12 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Edit, Meant, Submission, WorkingCopy};
 use countdown_model::{Refusal, ShareId, SharePath};
-use indicatif::HumanBytes;
 use serde_json::json;
 
-use super::put::message;
+use super::put::{message, print_edits};
 use crate::context::Context;
-use crate::output::{Output, counted, table};
+use crate::output::{Output, counted};
 
 /// An error names at most so many missing files.
 const NAMED: usize = 20;
@@ -134,22 +133,6 @@ fn require_nothing_missing(edits: &[Edit]) -> Result<()> {
          the share, or run `get --delete` to have them back:{names}",
         counted(missing.len() as u64, "file")
     )))
-}
-
-/// The result of `--dry-run`.
-pub(super) fn print_edits(edits: &[Edit], out: Output) -> Result<()> {
-    let row = |edit: &Edit| match edit {
-        Edit::Add { path, bytes } => {
-            vec!["add".into(), format!("{path}"), HumanBytes(*bytes).to_string()]
-        }
-        Edit::Change { path, bytes } => {
-            vec!["change".into(), format!("{path}"), HumanBytes(*bytes).to_string()]
-        }
-        Edit::Rename { from, path } => vec!["rename".into(), format!("{from} -> {path}")],
-        Edit::Delete { path } => vec!["delete".into(), format!("{path}")],
-        Edit::MakeFolder { path } => vec!["add".into(), format!("{path}/")],
-    };
-    out.lines(&json!({"changes": edits}), table(&[], edits.iter().map(row)))
 }
 
 fn summary(edits: &[Edit]) -> String {

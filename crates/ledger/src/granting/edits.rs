@@ -1,13 +1,12 @@
-//! Issues and renews edit capabilities. See [`countdown_model::writing`].
+//! Grants and delegates edit capabilities. See [`countdown_model::writing`].
 //!
 //! Each function makes both halves or neither, so it checks both before it changes anything.
 
 use countdown_catalogue::editions::Edition;
-use countdown_model::command::{Done, Issue, Receipt, Version};
+use countdown_model::command::{Done, Issue, Version};
 use countdown_model::limits::EDITS_PER_CALL;
 use countdown_model::writing::OVERWRITES;
 use countdown_model::{CapId, FrameKind, Name, Refusal};
-use countdown_tables::Slot;
 
 use crate::call::Call;
 use crate::granting::issue::{check_count, with_kind};
@@ -54,39 +53,6 @@ impl Ledger {
         let readers = self.issue_children(call, readers, false);
         let writers = self.issue_children(call, writers, false);
         Ok(self.pair_all(readers, &writers))
-    }
-
-    /// Gives the new id of the first of `halves`. A sweep renews only one capability, so a tree that
-    /// would need one is refused.
-    pub(crate) fn renew_edit(
-        &mut self,
-        call: &mut Call,
-        halves: [Slot; 2],
-    ) -> Result<Done, Refusal> {
-        let selection = self.selection(halves.into());
-        if !self.fits_one_entry(&selection) {
-            return Err(Refusal::BadInput(
-                "too much derives from this edit capability to renew it; renew only the stuck \
-                 leaf, which `countdown tree` shows, or revoke it and issue another"
-                    .into(),
-            ));
-        }
-        for half in halves {
-            self.require_room_for_renewal(call.by, self.caps.id(half))?;
-            self.require_room_for_replacement(self.caps[half].share)?;
-            self.return_credit_under(half, call.effects);
-            self.require_room_to_renew(half)?;
-        }
-        halves.into_iter().for_each(|half| self.bar_revoked_leaves(half));
-        self.cancel_renewals(&selection);
-        let mut receipt = Receipt { revoked: 0, ..self.receipt(&self.busy_leaves_of(&selection)) };
-        let [cap, other] = halves.map(|half| {
-            let (revoked, units) = self.revoke_subtree(call, half);
-            receipt.revoked += revoked;
-            self.issue_again(call, half, units)
-        });
-        self.pair(cap, other);
-        Ok(Done::Renewed { cap, receipt })
     }
 
     /// The two halves are made in one entry, so they cannot be made in slices.

@@ -1,8 +1,8 @@
-//! Issuing capabilities and adding to their counts: grant, delegate, top-up and renew.
+//! Issuing capabilities and adding to their counts: grant, delegate and top-up.
 
 use countdown_catalogue::editions::Edition;
 use countdown_counts::Cap;
-use countdown_model::command::{Done, Issue, Receipt};
+use countdown_model::command::{Done, Issue};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
 use countdown_model::writing::Rights;
@@ -258,73 +258,6 @@ impl Ledger {
             let fault = format!("this is a member's leaf of {pool}; top that up instead");
             return Err(Refusal::BadInput(fault));
         }
-        Ok(slot)
-    }
-
-    /// Like [`Self::renew`], unless that would end another capability.
-    pub(crate) fn renew_alone(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
-        let slot = self.renewable(call.by, id)?;
-        let (delegated, holder) =
-            (self.live_below(slot), &self.devices[self.caps[slot].holder].name);
-        if delegated > 0 && holder.is_team() {
-            return Err(Refusal::BadInput(format!(
-                "renewing would revoke every member's leaf; renew only the stuck one, which \
-                 `countdown tree {id}` shows, or add `--revoke-delegated`"
-            )));
-        } else if delegated > 0 {
-            return Err(Refusal::BadInput(format!(
-                "renewing would revoke all that was delegated from it ({delegated} live; see \
-                 `countdown tree {id}`); add `--revoke-delegated`, or keep them and have `{holder}` \
-                 get a new window with `countdown delegate {id} --to {holder} --pooled --reads N`"
-            )));
-        }
-        self.renew(call, id)
-    }
-
-    /// How many live capabilities derive from `slot`, or from its other half.
-    pub(crate) fn live_below(&self, slot: Slot) -> u64 {
-        self.with_other_half(slot).map(|it| self.caps[it].subtree().live.saturating_sub(1)).sum()
-    }
-
-    /// Revokes the capability, and issues one like it for the units that this frees.
-    pub(crate) fn renew(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
-        let slot = self.renewable(call.by, id)?;
-        if let Some(other) = self.other_half(slot) {
-            return self.renew_edit(call, [slot, other]);
-        }
-        self.require_room_for_renewal(call.by, id)?;
-        self.require_room_for_replacement(self.caps[slot].share)?;
-        self.return_credit_under(slot, call.effects);
-        self.require_room_to_renew(slot)?;
-        self.bar_revoked_leaves(slot);
-        let selection = self.selection(vec![slot]);
-        self.cancel_renewals(&selection);
-        if !self.fits_one_entry(&selection) {
-            // The sweep issues the new capability, and puts its id here.
-            let receipt = self.revoke_by_sweep(call, selection, Some(slot));
-            return Ok(Done::Renewed { cap: id, receipt });
-        }
-        let receipt = self.receipt(&self.busy_leaves_under(slot));
-        let (revoked, reads) = self.revoke_subtree(call, slot);
-        let cap = self.issue_again(call, slot, reads);
-        Ok(Done::Renewed { cap, receipt: Receipt { revoked, ..receipt } })
-    }
-
-    pub(crate) fn renewable(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
-        // The sender of an undecided renewal learns the new id by repeating it.
-        let last = self.renewals.last(id);
-        if last != id
-            && self.live(last, |it| self.may_revoke(by, it)).is_ok()
-            && !self.replays_format7()
-        {
-            return Err(Refusal::Denied(format!("it was renewed already; use its new id, {last}")));
-        }
-        let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
-        if !self.is_issuer_side(by, slot) && !self.devices[by].admin {
-            let fault = "a holder cannot renew its own capability; ask its issuer";
-            return Err(Refusal::Denied(fault.into()));
-        }
-        self.require_not_provisional(slot)?;
         Ok(slot)
     }
 

@@ -6,3 +6,4 @@ pub(crate) mod grants;
 pub(crate) mod issue;
 pub(crate) mod portals;
 pub(crate) mod receivers;
+pub(crate) mod renewing;

@@ -39,7 +39,7 @@ impl Ledger {
             let (Some(one), Some(two)) = (self.caps.get(slot), self.caps.get(other)) else {
                 return false;
             };
-            let standing = |it| (!self.caps.is_revoked(it)).then(|| self.is_provisional(it));
+            let standing = |it| (!self.caps.is_revoked(it)).then(|| self.provisional.contains(&it));
             self.other_half(other) == Some(slot)
                 && (one.holder, one.share) == (two.holder, two.share)
                 && (one.follows(), one.writes()) == (two.writes(), two.follows())
