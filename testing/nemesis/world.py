@@ -75,7 +75,7 @@ class World:
     def __init__(self, binary, recorder, out):
         self.binary, self.recorder_path, self.out = binary, recorder, out
         # In memory by default, so that other users of the disk cause no stalls.
-        self.data = Path(tempfile.mkdtemp(prefix="cdp-", dir=os.environ.get("DATA", "/dev/shm")))
+        self.data = Path(tempfile.mkdtemp(prefix="cdp-", dir=os.environ.get("SCRATCH", "/dev/shm")))
         self.prefix = f"cdp{os.getpid()}-"
         self.namespaces, self.procs, self.children = [], {}, []
         self.homes = {name: self.data / name for name in IP} | {"p0": self.data / "admin"}
