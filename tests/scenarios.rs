@@ -200,7 +200,7 @@ fn agents_and_servers_get_processes_and_cores_of_their_own() {
         duration_s = 3
         sites = [{ name = "a" }]
         grantors = { sites = ["a"] }
-        devices = [{ name = "servers", count = 2, site = "a", own_cores = 1 }, { name = "farm", count = 2, site = "a" }]
+        devices = [{ name = "servers", count = 2, site = "a", own_cores = 1 }, { name = "farm", count = 3, site = "a" }]
         files = [{ name = "reel", shots = 4, size_kib = [[64, 1]], on = "servers" }]
         caps = [
           { name = "show", holder = "farm" },
