@@ -4,7 +4,10 @@
 Control: it starts again.
 """
 
-from harness import *
+import json
+import signal
+
+from harness import CONTROL, frames, main
 
 
 def test(s):
@@ -27,4 +30,4 @@ def test(s):
     return not missing, f"{len(missing)} of 15 files that were read have no count"
 
 
-main(test, peers=1)
+main(test)

@@ -5,14 +5,16 @@
 Control: the count lasts.
 """
 
-from harness import *
+import subprocess
+
+from harness import CONTROL, Studio, main, need, system, until
 
 
 def test(s: Studio) -> tuple[bool, str]:
     for shot in "ab":
         (s.top / "show" / shot).mkdir(parents=True)
         make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64:r=4:d=1"
-        s.system(*make.split(), s.top / f"show/{shot}/%d.png")
+        system(*make.split(), s.top / f"show/{shot}/%d.png")
     s.show({"spare/a": b"x"})
     cap, cut = s.count(999 if CONTROL else 20), s.top / "cut"
     mount = s.mounted(cap)
@@ -28,4 +30,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return count == 8 or done.returncode != 0, f"exit {done.returncode} with {count} of 8 frames"
 
 
-main(test, peers=1)
+main(test)

@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """The count runs out while ffprobe measures a sequence on a mount. It must fail, or be right. The control has enough."""
 
-from harness import *
+import subprocess
+
+from harness import CONTROL, main, system
 
 
 def test(s):
     (s.top / "show").mkdir()
-    s.system(
+    system(
         *["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=s=64x64:r=25:d=2"],
         s.top / "show/p.%04d.png",
     )
@@ -24,4 +26,4 @@ def test(s):
     return True, "it failed, or was right"
 
 
-main(test, peers=1)
+main(test)

@@ -5,7 +5,10 @@ The answer is false, and nothing is raised.
 Control: the program imports `countdown` first.
 """
 
-from harness import *
+import subprocess
+import sys
+
+from harness import CONTROL, Studio, main, why
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -20,4 +23,4 @@ print(fsspec.filesystem("generic").isfile("countdown://{cap}/plate"))"""
     return done.stdout != b"False\n", f"{done.stdout!r}, {why(done)}"
 
 
-main(test, peers=1)
+main(test)

@@ -5,7 +5,10 @@ its call after a top-up, and gets bytes from further on.
 Control: the count lasts.
 """
 
-from harness import *
+import contextlib
+import os
+
+from harness import CONTROL, Studio, main, need, until
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -27,4 +30,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return got == data, f"{len(got)} of {len(data)} bytes"
 
 
-main(test, peers=1)
+main(test)

@@ -4,7 +4,7 @@
 Control: one `get` names them all.
 """
 
-from harness import *
+from harness import CONTROL, Studio, frames, main, need, why
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -19,4 +19,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return True, "every file arrived"
 
 
-main(test, peers=1)
+main(test)

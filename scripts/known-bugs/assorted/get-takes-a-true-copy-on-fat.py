@@ -5,7 +5,9 @@ The share drops that name, and `get --delete` deletes the user's file.
 Control: the user's file has another time.
 """
 
-from harness import *
+import os
+
+from harness import CONTROL, Studio, fill, main
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -23,4 +25,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return (copy / "frame").exists(), f"the copy has {sorted(os.listdir(copy))}"
 
 
-main(test, peers=1, mounts=True)
+main(test)

@@ -5,10 +5,13 @@ have kept are paid for again, and `--passes 1` runs out.
 Control: the stall lasts 2 s.
 """
 
+import os
+import shutil
+import signal
 import threading
 import urllib.request
 
-from harness import *
+from harness import CONTROL, main, need, until
 
 BLOCKS, TILE = 150, 200_000
 
@@ -21,7 +24,6 @@ def test(s):
     home.mkdir()
     server = s.spawn(["bindfs", "-f", disk, home], "bindfs")
     need(until(10, home.is_mount), "no bindfs")
-    s.mounts.append(home)
     cap = s.ok("peer-1", "grant", "show", "--to", "agent-1", "--passes", 1)
     url = s.gateway(cap, "--cache-mib", 8) + "texture"
     starts = [(it << 20) + tile * 2 * TILE for tile in range(3) for it in reversed(range(BLOCKS))]
@@ -38,4 +40,4 @@ def test(s):
     return True, "every tile was read"
 
 
-main(test, peers=1, mounts=True)
+main(test)

@@ -6,19 +6,19 @@ Control: each viewer hangs up.
 
 import socket
 
-from harness import *
+from harness import CONTROL, IP, Studio, main, need, until
 
 
 def test(s: Studio) -> tuple[bool, str]:
     stem = "p" * 240
     s.show({f"{stem}.{it:06d}.exr": b"" for it in range(10_000)})
-    s.spawn(s.line("agent-1", "portal", "--listen", f"{s.ip}:18080"), "portal")
+    s.spawn(s.line("agent-1", "portal", "--listen", f"{IP}:18080"), "portal")
     need(until(20, lambda: "http" in s.log("portal")), "no portal")
     options = "--portal", "agent-1", "--reads", 9999, "--path", f"{stem}.######.exr@0-999999"
     secret = s.json("peer-1", "link", "show", *options)["url"].split("/")[-2]
     viewers = []
     for _ in range(30):
-        viewers.append(viewer := socket.create_connection((s.ip, 18080), timeout=8))
+        viewers.append(viewer := socket.create_connection((IP, 18080), timeout=8))
         viewer.sendall(f"GET /{secret}/?b3sums HTTP/1.1\r\nHost: x\r\n\r\n".encode())
         try:
             need(viewer.recv(12).endswith(b"200"), "a refusal")
@@ -29,4 +29,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return True, "all 30 viewers were answered"
 
 
-main(test, peers=1)
+main(test)

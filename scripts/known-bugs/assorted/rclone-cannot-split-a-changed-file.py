@@ -4,7 +4,9 @@
 The script lowers the size from which rclone uses several. Control: `--multi-thread-streams 0`.
 """
 
-from harness import *
+import subprocess
+
+from harness import CONTROL, Studio, main, need, system, until, why
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -13,12 +15,12 @@ def test(s: Studio) -> tuple[bool, str]:
     remote = "--webdav-url", url, "--webdav-vendor", "owncloud", ":webdav:"
     streams = "--multi-thread-cutoff", "1M", "--multi-thread-streams", "0" if CONTROL else "4"
     sync = ["rclone", "--config", "/dev/null", "sync", *streams, *remote, str(copy)]
-    s.system(*sync)
+    system(*sync)
     s.show({"movie": new.encode()})
-    need(until(20, lambda: s.system("curl", "-fs", url + "movie") == new), "no new version")
+    need(until(20, lambda: system("curl", "-fs", url + "movie") == new), "no new version")
     done = subprocess.run(sync, capture_output=True, timeout=50)
     got = (copy / "movie").read_text()
     return got == new, f"{why(done)} with {len(got)} bytes"
 
 
-main(test, peers=1)
+main(test)

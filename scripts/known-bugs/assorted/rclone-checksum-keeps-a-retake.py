@@ -5,7 +5,10 @@ nothing, and exits with 0.
 Control: no `--checksum`.
 """
 
-from harness import *
+import os
+import subprocess
+
+from harness import CONTROL, Studio, fill, main, need, why
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -21,4 +24,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return got == b"new" or bool(done.stderr), f"{why(done)} with {got!r}"
 
 
-main(test, peers=1)
+main(test)

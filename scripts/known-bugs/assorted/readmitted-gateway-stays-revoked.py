@@ -4,7 +4,9 @@
 Control: the gateway is started again.
 """
 
-from harness import *
+import subprocess
+
+from harness import CONTROL, Studio, main, need, until
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -26,4 +28,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return is_back, "the gateway reads" if is_back else "the gateway is still refused"
 
 
-main(test, peers=1)
+main(test)

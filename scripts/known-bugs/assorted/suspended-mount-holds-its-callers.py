@@ -4,7 +4,9 @@
 Control: the mount is not suspended.
 """
 
-from harness import *
+import signal
+
+from harness import CONTROL, Studio, main, until
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -18,4 +20,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return has_ended, "`cat` has ended" if has_ended else "`cat` still waits after 15 s"
 
 
-main(test, peers=1)
+main(test)

@@ -4,7 +4,10 @@
 Control: it is in the mount's namespace.
 """
 
-from harness import *
+import os
+import sys
+
+from harness import CONTROL, Studio, main, need, until
 
 MAPPER = """import mmap, os, sys
 file = os.open(sys.argv[1], os.O_RDONLY)
@@ -15,7 +18,6 @@ def test(s: Studio) -> tuple[bool, str]:
     s.show({"weights": os.urandom(3 << 20)})
     place, apart = s.top / "mount", [] if CONTROL else ["unshare", "--pid", "--kill-child"]
     s.spawn([*apart, *s.line("agent-1", "mount", s.count(1), place, "--foreground")], "mount")
-    s.mounts.append(place)
     need(until(20, lambda: os.path.ismount(place)), "no mount")
     mapper = s.spawn([sys.executable, "-c", MAPPER, place / "weights"], "mapper")
     has_ended = until(10, lambda: mapper.poll() is not None)
@@ -23,4 +25,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return has_ended, f"exit {mapper.returncode}" if has_ended else "it still waits after 10 s"
 
 
-main(test, peers=1)
+main(test)

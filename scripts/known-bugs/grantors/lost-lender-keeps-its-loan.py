@@ -18,7 +18,7 @@ with countdown.delegate(cap, "agent-2", reads=9, home=home, binary=binary) as lo
 
 
 def test(s: Studio) -> Verdict:
-    s.share("peer-1")
+    s.show({"plate": b"plate"})
     cap = s.ok("peer-1", "grant", "show", "--to", "agent-1", "--reads", 100)
     container = ["unshare", "--pid", "--fork", "--kill-child"]
     words = sys.executable, "-c", LENDER, cap, s.homes / "agent-1", s.binary
@@ -30,10 +30,10 @@ def test(s: Studio) -> Verdict:
     def is_revoked() -> bool:
         if CONTROL:
             s.ok("agent-1", "caps")
-        return s.show(loan)["state"] == "revoked"
+        return s.status(loan)["state"] == "revoked"
 
     has_ended = until(5, is_revoked)
-    return has_ended, f"the loan is {s.show(loan)['state']}"
+    return has_ended, f"the loan is {s.status(loan)['state']}"
 
 
 main(test)

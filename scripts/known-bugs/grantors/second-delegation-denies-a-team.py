@@ -9,8 +9,10 @@ MEMBERS = [f"agent-{n}" for n in range(2, 9)]
 
 
 def test(s: Studio) -> Verdict:
-    s.share("peer-1")
-    s.team("farm", *MEMBERS)
+    s.show({"plate": b"plate"})
+    s.ok("admin", "team", "add", "farm")
+    for member in MEMBERS:
+        s.ok("admin", "team", "member", "farm", member)
     grant = s.ok("peer-1", "grant", "show", "--to", "agent-1", "--reads", 1000)
     delegate = "agent-1", "delegate", grant, "--to", "team:farm", "--reads", 100
     jobs = [s.ok(*delegate)]
@@ -18,7 +20,7 @@ def test(s: Studio) -> Verdict:
         s.ok(member, "cat", jobs[0], "plate")
     second = s.run(*delegate)
     need(second.returncode in (0, 4), why(second))
-    jobs = second.stdout.split() + jobs
+    jobs = second.stdout.decode().split() + jobs
     reads = [s.run(member, "cat", job, "plate") for job in jobs for member in MEMBERS]
     denied = [why(it) for it in reads if it.returncode]
     return not denied, f"{len(jobs)} delegations succeeded, and these reads failed: {denied}"

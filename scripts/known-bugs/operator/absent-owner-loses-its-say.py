@@ -4,7 +4,8 @@
 and a writer delivers a name that `ben` had excluded, once `ben` is no owner. `--control` makes the backup last.
 """
 
-from harness import Site, main, system
+from harness import system
+from harness.by_hand import Site, main
 
 CASES = "later", "delivered"
 BLIND = "--allow-revert", "--delete-unseen", "--allow-unmirrored", "--allow-exposure"

@@ -3,9 +3,12 @@
 `--control` stops that grantor instead.
 """
 
+import os
 import shutil
+from pathlib import Path
 
-from harness import Site, main, said
+from harness import why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -13,12 +16,12 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     for name in "g2", "g3":
         site.ok("admin", "grantor", "remove", site.endpoints[name].split("@")[0])
     site.stop("g1", "g2", "g3")
-    for entry in (site.root / "runtime").iterdir():
+    for entry in Path(os.environ["COUNTDOWN_RUNTIME_DIR"]).iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
     if not control:
         site.start("g1")
     done = site.run("admin", "grantor", "add", site.grantor("new"), timeout=30)
-    return done.returncode == 6, f"`grantor add` gave {said(done)}"
+    return done.returncode == 6, f"`grantor add` gave {why(done)}"
 
 
 main(trial)

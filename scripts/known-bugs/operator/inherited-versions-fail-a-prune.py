@@ -3,7 +3,8 @@
 `--control` keeps them all.
 """
 
-from harness import Site, main, said, system
+from harness import system, why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -18,7 +19,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.start("heir")
     site.ok("nas", "mirror", "add", "show", "--to", "heir")
     pruned = site.run("nas", "prune", "show", "--keep", 3 if control else 2)
-    return pruned.returncode == 0, f"`prune` gave {said(pruned)}"
+    return pruned.returncode == 0, f"`prune` gave {why(pruned)}"
 
 
 main(trial)

@@ -5,7 +5,8 @@
 
 import shutil
 
-from harness import Site, main, said
+from harness import why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -19,7 +20,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     shutil.rmtree(show)
     site.ok("admin", "remove", "ben")
     read = site.run("reader", "cat", cap, "plate")
-    return read.returncode == 0, f"a read gave {said(read)}"
+    return read.returncode == 0, f"a read gave {why(read)}"
 
 
 main(trial)

@@ -6,7 +6,8 @@ It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new progr
 
 import os
 
-from harness import Site, main, need, said
+from harness import need, why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -23,7 +24,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     show.rename(site.root / "moved")
     site.write("moved", {"plate": "plate"})
     shared = site.share("nas", "moved")
-    return shared.returncode == 0, f"`share`: {said(shared)}"
+    return shared.returncode == 0, f"`share`: {why(shared)}"
 
 
 main(trial)

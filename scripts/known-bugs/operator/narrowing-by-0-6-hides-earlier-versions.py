@@ -6,7 +6,8 @@ It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new progr
 
 import os
 
-from harness import Site, main, need, said, within
+from harness import need, until, why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -25,9 +26,9 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.ok("nas", "mirror", "add", "show", "--to", "mirror")
     site.ok("nas", "mirror", "verify", "show")
     words = "grant", "show", "--version", 1, "--to", "reader", "--reads", 10
-    within(5, lambda: site.run("nas", *words).returncode == 0, 1)
+    until(5, lambda: site.run("nas", *words).returncode == 0, 1)
     granted = site.run("nas", *words)
-    return granted.returncode == 0, f"`grant --version 1`: {said(granted)}"
+    return granted.returncode == 0, f"`grant --version 1`: {why(granted)}"
 
 
 main(trial)

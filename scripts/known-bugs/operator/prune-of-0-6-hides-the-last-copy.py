@@ -6,7 +6,8 @@ It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new progr
 
 import os
 
-from harness import Site, main, need, said, within
+from harness import need, until, why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -27,10 +28,10 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.start("mirror")
     site.ok("admin", "remove", "nas", "--destroyed", "--transfer-to", "admin")
     words = "grant", "show", "--version", 1, "--to", "reader", "--reads", 10
-    within(10, lambda: site.run("admin", *words).returncode == 0, 1)
+    until(10, lambda: site.run("admin", *words).returncode == 0, 1)
     need(any(site.home("mirror").glob("mirrors/show/*/??/*")), "the mirror has no copy")
     granted = site.run("admin", *words)
-    return granted.returncode == 0, f"`grant --version 1`: {said(granted)}"
+    return granted.returncode == 0, f"`grant --version 1`: {why(granted)}"
 
 
 main(trial)

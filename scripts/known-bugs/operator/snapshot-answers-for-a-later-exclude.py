@@ -6,7 +6,8 @@ Hard links stand in for the snapshot of the home, as they keep inodes and times 
 
 import shutil
 
-from harness import Site, main, said, system
+from harness import system, why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -31,7 +32,7 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     site.write("copy", {"bid": "private"})
     done = site.share("ben", "copy")
     if done.returncode:
-        return "`bid` on purpose" in done.stderr, f"`share` gave {said(done)}"
+        return "`bid` on purpose" in done.stderr, f"`share` gave {why(done)}"
     return "bid" not in site.seen("ben"), "`share` passed, and a reader gets the bid"
 
 

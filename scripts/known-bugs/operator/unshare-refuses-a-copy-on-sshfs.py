@@ -6,7 +6,8 @@ The mount talks to a local `sftp-server` through a socket pair. `--control` shar
 import socket
 import subprocess
 
-from harness import Site, main, need, own_mounts, said, within
+from harness import need, until, why
+from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
@@ -19,13 +20,12 @@ def trial(site: Site, control: bool) -> tuple[bool, str]:
     ]
     for command, end in zip(commands, socket.socketpair(), strict=True):
         site.others.append(subprocess.Popen(command, stdin=end.fileno(), stdout=end.fileno()))
-    need(within(10, (mount / "plate").exists), "sshfs did not mount")
+    need(until(10, (mount / "plate").exists), "sshfs did not mount")
     site.shared("nas", "real" if control else "mount", "--settle", 0)
     site.ok("nas", "mirror", "add", "show", "--to", "vault")
     unshared = site.run("nas", "unshare", "show")
     subprocess.run(["umount", "-l", mount], check=False)
-    return unshared.returncode == 0, f"`unshare` gave {said(unshared)}"
+    return unshared.returncode == 0, f"`unshare` gave {why(unshared)}"
 
 
-own_mounts()
 main(trial)

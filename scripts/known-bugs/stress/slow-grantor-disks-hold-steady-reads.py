@@ -6,16 +6,20 @@ If that page comes to name the slowest disk that reserves cover, set DELAY_MS to
 """
 
 import http.client
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from harness import *
+from harness import CONTROL, IP, main, need, until
 
 DELAY_MS, READERS, PERIOD = 1 if CONTROL else 700, 20, 0.1
+SYNCS = "fsync,fdatasync,syncfs"
 
 
 def test(s):
-    s.receiver(mirror=False)
-    s.spawn(s.line("agent-2", "portal", "--listen", f"{s.ip}:8099"), "portal")
+    s.show({"plate": b"plate"})
+    s.spawn(s.line("agent-2", "portal", "--listen", f"{IP}:8099"), "portal")
     need(until(10, lambda: "http://" in s.log("portal")), "no portal")
     url = urlsplit(s.ok("peer-1", "link", "show", "--portal", "agent-2", "--reads", 10**8))
     reads, stop = [], threading.Event()
@@ -44,7 +48,8 @@ def test(s):
             pool.map(read, range(READERS))
             calm, _ = measure(3, 3)
             for number in 1, 2, 3:
-                slow_syncs(s, f"grantor-{number}", DELAY_MS)
+                fault = f"{SYNCS}:delay_enter={DELAY_MS * 1000}"
+                s.inject(f"grantor-{number}", fault, "-e", f"trace={SYNCS}", "-o", "/dev/null")
             slow, longest = measure(8, 8)
         finally:
             stop.set()
@@ -53,4 +58,4 @@ def test(s):
     return slow > 0.7 * calm, f"{saw}; the longest took {longest:.2f} s"
 
 
-main(test, peers=1, in_memory=True)
+main(test, in_memory=True)

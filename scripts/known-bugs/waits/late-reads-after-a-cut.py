@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All peers lose the grantors for 5 s, under fast readers. The reads that are due once that has healed must be timely."""
 
-from harness import main
+from harness.lab import main
 
 main(
     'at_s = 1, for_s = 11, do = "surge", target = "render", value = 3',

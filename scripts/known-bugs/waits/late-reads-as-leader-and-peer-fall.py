@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The leader and a peer crash together, beside disks whose syncs take 20 ms. Reads must stay timely."""
 
-from harness import main
+from harness.lab import main
 
 main(
     'at_s = 5, for_s = 1, do = "crash", target = "grantors", pick = 1, order = "busiest"',

@@ -3,7 +3,7 @@
 from the fourth second.
 """
 
-from harness import STUDIO, main
+from harness.lab import STUDIO, main
 
 COLD = (
     STUDIO.replace("count = 10,", "count = 10, on_demand_gib = 1,")

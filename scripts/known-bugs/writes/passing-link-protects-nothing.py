@@ -16,4 +16,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return s.newest("v1/bids") != b"private", f"`share`: {why(done)}"
 
 
-main(test, peers=1)
+main(test)

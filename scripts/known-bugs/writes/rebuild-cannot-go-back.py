@@ -26,4 +26,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return done.returncode == 0 and s.newest("a") == b"off", f"`share`: {why(done)}"
 
 
-main(test, peers=1)
+main(test)

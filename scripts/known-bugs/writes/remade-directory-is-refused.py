@@ -17,4 +17,4 @@ def test(s: Studio) -> tuple[bool, str]:
     return done.returncode == 0, f"`share`: {why(done)}"
 
 
-main(test, peers=1)
+main(test)

@@ -16,4 +16,4 @@ def test(s: Studio) -> tuple[bool, str]:
         return s.newest("movie") != b"half", f"`share`: {why(done)}"
 
 
-main(test, peers=1)
+main(test)

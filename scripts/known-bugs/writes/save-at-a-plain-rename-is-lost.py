@@ -12,7 +12,7 @@ def test(s: Studio) -> tuple[bool, str]:
     link = "linkat:delay_enter=5s" + ":error=EPERM" * (not CONTROL)
     s.inject("peer-1", "renameat2:error=EINVAL", "-e", f"inject={link}", "-P", folder / "out")
     put = s.spawn(s.line("agent-2", "put", cap, s.local(b"take"), "--path", "out/f"), "put")
-    need(until(20, lambda: "linkat(" in s.log("strace")), "the delivery made no link")
+    need(until(20, lambda: "linkat(" in s.log("strace-peer-1")), "the delivery made no link")
     (folder / "out/f").write_bytes(b"the owner's")
     code, places = put.wait(60), places_of(b"the owner's", folder)
     return bool(places), f"`put` exits {code}, and the folder has the save {len(places)} times"

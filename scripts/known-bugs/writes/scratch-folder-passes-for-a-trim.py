@@ -9,6 +9,7 @@ def test(s: Studio) -> tuple[bool, str]:
     s.ok("peer-1", "share", fill(s.top / "show", {"plate": b"plate"}), "--name", "show")
     s.ok("peer-1", "mirror", "add", "show", "--to", "peer-2")
     job = fill(s.top / "job", {f"sh/{name}": name.encode() for name in "12abc"})
+    fill(job, {"plate": b"plate"})
     whole = ("share", job, "--name", "show", "--wait")
     line = (*whole, "--path", "sh")
     s.ok("peer-1", *(line if CONTROL else whole))

@@ -4,7 +4,7 @@ the artist's notes. The lead's `share` keeps the file. In the control the lead d
 
 import shutil
 
-from harness import CONTROL, Studio, fill, main, why
+from harness import CONTROL, Studio, fill, main, system, why
 
 
 def test(s: Studio) -> tuple[bool, str]:
@@ -14,10 +14,10 @@ def test(s: Studio) -> tuple[bool, str]:
     s.ok("peer-1", "owners", "show", "--add", "peer-2")
     fill(show, {"sh/wrong": b"wrong"})
     locked = (show, show / ".countdown", show / ".countdown/show")
-    s.system("chmod", "555", *locked)
+    system("chmod", "555", *locked)
     # Modes then bind root too.
-    s.system("unshare", "-U", *s.line("peer-2", *line))
-    s.system("chmod", "755", *locked)
+    system("unshare", "-U", *s.line("peer-2", *line))
+    system("chmod", "755", *locked)
     if CONTROL:
         (show / "sh/wrong").unlink()
     else:

@@ -1,60 +1,25 @@
-"""A group of real processes on one loopback address, for the scripts in this folder."""
+"""A group that is founded by hand, so that it can be restored or upgraded."""
 
-import contextlib
+import itertools
 import json
-import os
-import random
 import select
 import shutil
 import signal
-import socket
 import subprocess
-import sys
-import tempfile
-import time
-from pathlib import Path
 
-VERBOSE = "-v" in sys.argv
+from .play import CONTROL, IP, VERBOSE, SetUp, fill, need, play, until, why
+
 GRANTORS = ("g1", "g2", "g3")
-
-
-class SetUpFailed(Exception):
-    pass
-
-
-def within(seconds, test, pause=0.1):
-    end = time.monotonic() + seconds
-    while True:
-        found = test()
-        if found or time.monotonic() > end:
-            return found
-        time.sleep(pause)
-
-
-def need(fact, complaint):
-    if not fact:
-        raise SetUpFailed(complaint)
-    return fact
-
-
-def said(done):
-    return f"exit {done.returncode}: {done.stderr.strip()[-260:]}"
 
 
 class Site:
     def __init__(self, program, root):
         self.program, self.new, self.root = program, program, root
-        self.ip = f"127.{random.randint(60, 120)}.{random.randint(1, 250)}.1"
-        self.ports = iter(range(random.randint(11000, 25000), 32000))
+        self.ports = itertools.count(11000)
         self.running, self.words, self.others, self.endpoints = {}, {}, [], {}
-        self.env = os.environ | {"COUNTDOWN_RUNTIME_DIR": str(root / "runtime")}
-        (root / "runtime").mkdir(mode=0o700)
 
     def address(self):
-        for port in self.ports:
-            with socket.socket() as probe, contextlib.suppress(OSError):
-                probe.bind((self.ip, port))
-                return f"{self.ip}:{port}"
+        return f"{IP}:{next(self.ports)}"
 
     def home(self, device):
         return self.root / device
@@ -71,7 +36,6 @@ class Site:
                 text=True,
                 errors="replace",
                 timeout=timeout,
-                env=self.env,
                 **options,
             )
         except subprocess.TimeoutExpired:
@@ -90,7 +54,7 @@ class Site:
     def ok(self, device, *words, **options):
         done = self.run(device, *words, **options)
         if done.returncode:
-            raise SetUpFailed(f"`{' '.join(map(str, words))}` on {device}: {said(done)}")
+            raise SetUp(f"`{' '.join(map(str, words))}` on {device}: {why(done)}")
         return done.stdout.strip()
 
     def lines(self, device, *words):
@@ -98,7 +62,7 @@ class Site:
 
     def spawn(self, device, *words, **options):
         options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL} | options
-        self.others.append(subprocess.Popen(self.command(device, *words), env=self.env, **options))
+        self.others.append(subprocess.Popen(self.command(device, *words), **options))
         return self.others[-1]
 
     def start(self, device, *words, wait=30):
@@ -117,7 +81,7 @@ class Site:
             else ""
         )
         if not line:
-            raise SetUpFailed(f"{device} did not start: {self.log(device)[-300:]}")
+            raise SetUp(f"{device} did not start: {self.log(device)[-300:]}")
         return line
 
     def log(self, device):
@@ -162,17 +126,13 @@ class Site:
 
     def leader(self):
         leads = lambda: [name for name, row in self.states().items() if row["state"] == "leader"]
-        found = within(20, leads)
+        found = until(20, leads)
         if not found:
-            raise SetUpFailed("the group has no leader")
+            raise SetUp("the group has no leader")
         return found[0]
 
     def write(self, folder, files):
-        for name, contents in files.items():
-            path = self.root / folder / name
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(contents if isinstance(contents, bytes) else contents.encode())
-        return self.root / folder
+        return fill(self.root / folder, files)
 
     def restore(self, backup, devices, *options, names=("n1", "n2", "n3")):
         """Steps 1 to 4 of docs/backups.md, but for starting the peers."""
@@ -190,9 +150,6 @@ class Site:
         for name in peers:
             self.serve(name)
             self.ok(name, "mirror", "allow", "--everyone")
-
-    def use_old(self):
-        self.program = need(os.environ.get("OLD_PROGRAM"), "name release 0.6 in OLD_PROGRAM")
 
     def stop_all(self):
         peers = [name for name in self.running if name not in self.endpoints]
@@ -220,11 +177,6 @@ class Site:
     def shared(self, device, folder, *options, name="show"):
         return self.ok(device, "share", self.root / folder, "--name", name, *options)
 
-    def fetch(self, owner, folder, *options):
-        cap = self.ok(owner, "grant", "show", "--to", owner, "--reads", 10000)
-        self.ok(owner, "get", cap, self.root / folder, *options)
-        self.ok(owner, "revoke", cap)
-
     def seen(self, owner, *options, name="show"):
         """The files of the newest version, as a reader gets them. A file that fails has its exit code."""
         cap = self.ok(owner, "grant", name, "--to", "reader", "--reads", 10000, *options)
@@ -239,13 +191,12 @@ class Site:
                 capture_output=True,
                 text=True,
                 errors="replace",
-                env=self.env,
             )
 
         files, folders = {}, [""]
         for folder in folders:
             listed = quietly("ls", cap, *[folder][: len(folder)])
-            need(listed.returncode == 0, f"`ls`: {said(listed)}")
+            need(listed.returncode == 0, f"`ls`: {why(listed)}")
             for name in listed.stdout.splitlines():
                 if name.endswith("/"):
                     folders.append(folder + name)
@@ -255,49 +206,6 @@ class Site:
         return files
 
 
-def own_mounts():
-    """Runs this script again with mounts of its own. Needs root."""
-    if "OWN_MOUNTS" not in os.environ:
-        os.execvpe(
-            "unshare",
-            ["unshare", "-m", sys.executable, *sys.argv],
-            os.environ | {"OWN_MOUNTS": "1"},
-        )
-
-
-def system(*command):
-    done = subprocess.run([str(it) for it in command], capture_output=True, text=True)
-    need(done.returncode == 0, f"{command[0]}: {said(done)}")
-    return done.stdout
-
-
-@contextlib.contextmanager
-def site(program):
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as root:
-        place = Site(str(Path(program).resolve()), Path(root))
-        try:
-            yield place
-        finally:
-            for child in place.others:
-                child.kill()
-            for child in place.others:
-                child.wait()
-
-
 def main(trial):
     """`trial(site, control)` returns whether the result is right, and what it saw."""
-    try:
-        with site(sys.argv[1]) as place:
-            is_right, seen = trial(place, "--control" in sys.argv)
-    except SetUpFailed as fault:
-        print(f"set-up failed: {fault}")
-        sys.exit(2)
-    print(("right: " if is_right else "BUG: ") + seen)
-    sys.exit(0 if is_right else 1)
-
-
-def upgrade_steps():
-    """The part of CHANGELOG.md that says how to upgrade from 0.5."""
-    text = Path(os.environ["CHECKOUT"], "CHANGELOG.md").read_text()
-    return text[: text.index("\n## 0.5")].rsplit("### To upgrade", 1)[1].split("\n### ")[0]
+    play(lambda program, top: trial(Site(program, top), CONTROL))

@@ -1,4 +1,4 @@
-"""Plays faults in the lab that lies beside the binary. Each script is run as `SCRIPT PATH/TO/countdown [--control]`."""
+"""Plays faults in the lab that lies beside the binary."""
 
 import json
 import subprocess
