@@ -27,7 +27,7 @@ The kind is stored as a last character of the suffix, NUL or a slash, which no e
 | Deny every path below a frame without looking | Not built. A frame may be a link to a folder, and a name below a file is simply absent |
 | Have the client ask a peer about each frame that a listing lacks | Not built. A player's probe past the last frame would cost a round trip, and fail once the count is used up |
 
-So a peer denies the folder, but a mount or gateway that has listed its parent calls it absent, as before.
+So a peer denied the folder, but a mount or gateway that had listed its parent called it absent. [A mark on the page](bugs/listed-stray-folder-seems-absent.md) has since mended that.
 
 ## Numbered folders
 

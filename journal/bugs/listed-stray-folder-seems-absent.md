@@ -1,6 +1,6 @@
 # A reader that has listed some frames calls a folder among them absent
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,10 +18,16 @@ A listing leaves the folder out, and a client answers from a listing that it has
 
 ## Fix
 
-None. A page could say that it hides such a folder, and the client would then ask a peer about each frame that the page lacks. That changes the pages that homes have cached, and each place that looks a name up in one.
+The first page of such a folder ends in one more byte, which says that it hides a folder with a frame's name. A client then asks a peer about each name that the listing lacks, for no unit. Every other listing has the bytes that it had, and answers by itself as before. `Listed::answer_for` is the one place that decides.
 
-The worst case is mended: a listing is denied if the sequence names only folders.
+| Option | Why not |
+|---|---|
+| Ask a peer about every missing frame | A player's probe past the last frame would cost a round trip in every folder |
+| Put the folder's own row in the page | It would show the folder's date, and when its contents change |
+| Name the hidden folders | Their number has no bound, so they would need pages of their own |
+
+The byte is not proven, and neither is a denial. A page that release 0.7 cached lacks it, but no capability of that time has a sequence of files only.
 
 ## Test
 
-`a_folder_among_frames_is_denied_to_a_reader_that_has_listed_them` in `tests/cli/frames.rs` is expected to fail.
+`a_folder_among_frames_is_denied_to_a_reader_that_has_listed_them` in `tests/cli/frames.rs`, also from the home's cache and beside a folder that hides nothing.

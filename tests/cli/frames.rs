@@ -581,20 +581,30 @@ fn a_job_that_was_given_numbered_folders_with_no_slash_fails_and_is_told_why() {
     }
 }
 
-/// An open bug: see `journal/bugs/listed-stray-folder-seems-absent.md`.
 #[test]
-#[should_panic = "a stray folder was called absent"]
 fn a_folder_among_frames_is_denied_to_a_reader_that_has_listed_them() {
     let cluster = Cluster::with(0, 1);
-    cluster.share(&["p.1.exr", "p.2.exr/log"].map(|name| (name, 10)));
-    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 99 --path p.#.exr");
-    let found = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = countdown_client::Client::open(cluster.agent(1).home).unwrap();
-        let capability = client.capability(cap.parse().unwrap());
-        capability.list(&SharePath::root()).await.unwrap();
-        capability.stat(&"p.2.exr".parse().unwrap()).await
-    });
-    assert_eq!(found.unwrap_err().outcome(), Outcome::Denied, "a stray folder was called absent");
+    cluster.share(&["p.1.exr", "p.2.exr/log", "sound/p.1.exr"].map(|name| (name, 10)));
+    let cap = cluster
+        .admin()
+        .ok("grant reel --to agent-1 --reads 99 --path p.#.exr@1-4 sound/p.#.exr@1-4");
+    let path = |text: &str| text.parse::<SharePath>().unwrap();
+    // The second client finds the listings in its home.
+    for _ in 0..2 {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = countdown_client::Client::open(cluster.agent(1).home).unwrap();
+            let capability = client.capability(cap.parse().unwrap());
+            for folder in [SharePath::root(), path("sound")] {
+                capability.list(&folder).await.unwrap();
+            }
+            for (name, outcome) in [("p.2.exr", Outcome::Denied), ("p.3.exr", Outcome::NotFound)] {
+                assert_eq!(capability.stat(&path(name)).await.unwrap_err().outcome(), outcome);
+            }
+            // No peer is asked about a frame that is there, or about a folder that hides none.
+            assert!(capability.cached_kind(&path("p.1.exr")).unwrap().is_ok());
+            assert!(capability.cached_kind(&path("sound/p.3.exr")).unwrap().is_err());
+        });
+    }
 }
 
 #[test]

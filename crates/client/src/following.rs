@@ -257,6 +257,8 @@ impl Capability {
                     return Err(Refusal::IsLink(way));
                 }
                 Some(_) => return Err(refusal),
+                // The listing hides a folder, which may be this one.
+                None if self.cached_kind(&way).is_none() => return Err(refusal),
                 None => return Err(Refusal::NoSuchPath(path.clone())),
             };
             let newest = self.newer().await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 pub(crate) use countdown_content::find_entry as find;
 use countdown_content::{Entry, FileEntry, Kind, Link, Modified};
-use countdown_model::Hash;
+use countdown_model::{Hash, Refusal, SharePath};
 
 /// Entries that one capability keeps in memory: about 100 MiB.
 pub(crate) const MAX_ENTRIES: usize = 1 << 20;
@@ -22,6 +22,8 @@ pub enum Listed {
         modified: Option<Modified>,
         /// See [`Entry::digest`].
         digest: Option<Hash>,
+        /// Whether it leaves out a folder that has the name of a granted frame. That one is denied, not absent.
+        hides_folders: bool,
     },
 }
 
@@ -38,6 +40,14 @@ impl Listed {
     /// The entry called `name`, if this is a folder that has one.
     pub fn find(&self, name: &str) -> Option<Kind> {
         self.entry(name).map(|entry| entry.kind.clone())
+    }
+
+    /// What this listing of the folder above `path` says of it. `None` if only a peer can say.
+    pub fn answer_for(&self, path: &SharePath) -> Option<Result<Kind, Refusal>> {
+        match (self, self.find(path.name())) {
+            (Self::Folder { hides_folders: true, .. }, None) => None,
+            (_, found) => Some(found.ok_or_else(|| Refusal::NoSuchPath(path.clone()))),
+        }
     }
 
     /// What it counts toward [`MAX_ENTRIES`].

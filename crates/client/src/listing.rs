@@ -168,10 +168,10 @@ impl Capability {
             return Some(Ok(listed.kind()));
         }
         let Some(parent) = path.parent() else { return Some(Ok(Kind::Folder(None))) };
-        Some(match memory.get(&parent)?.0 {
-            Listed::Link(_) => Err(Refusal::IsLink(parent)),
-            listed => listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone())),
-        })
+        match memory.get(&parent)?.0 {
+            Listed::Link(_) => Some(Err(Refusal::IsLink(parent))),
+            listed => listed.answer_for(path),
+        }
     }
 
     /// In a folder that is partly in scope each entry is proven, but not that none is left out. So
@@ -228,7 +228,7 @@ impl Capability {
         mut most_pages: u64,
     ) -> Result<Option<Pages>, Refusal> {
         let (mut all, mut pages, mut cursor, mut held) = (Vec::<Entry>::new(), 0, 0, None);
-        let mut first_page = None;
+        let (mut first_page, mut hides_folders) = (None, false);
         loop {
             let page = self.page(path, cursor, all.last(), disk_cache).await;
             // A later page is missing from the disk, so this one does not complete the listing.
@@ -261,13 +261,14 @@ impl Capability {
                     }
                     return Ok(None);
                 }
-                Listing::Page { entries, next, modified } => {
+                Listing::Page { entries, next, modified, hides_folders: says_so } => {
                     all.extend(entries);
+                    hides_folders |= says_so;
                     if let Some(next) = next {
                         cursor = next;
                         continue;
                     }
-                    Listed::Folder { entries: all.into(), pages, modified, digest }
+                    Listed::Folder { entries: all.into(), pages, modified, digest, hides_folders }
                 }
             };
             return Ok(Some(Pages { listed, spelled: spelled.into(), held, first_page }));

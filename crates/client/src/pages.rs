@@ -74,8 +74,8 @@ impl Capability {
             _ => match self.with_empty_caches().list(path).await? {
                 Listed::File(entry) => Listing::File(entry),
                 Listed::Link(link) => Listing::Link(link),
-                Listed::Folder { entries, modified, .. } => {
-                    Listing::Page { entries: entries.to_vec(), next: None, modified }
+                Listed::Folder { entries, modified, hides_folders, .. } => {
+                    Listing::Page { entries: entries.to_vec(), next: None, modified, hides_folders }
                 }
             },
         };

@@ -18,8 +18,8 @@ impl Listing {
         match self {
             Self::File(file) => Target::File(*file).write(&mut shown),
             Self::Link(link) => Target::Link(link.clone()).write(&mut shown),
-            Self::Page { entries, next, .. } => {
-                shown.extend([u8::MAX, next.is_some().into()]);
+            Self::Page { entries, next, hides_folders, .. } => {
+                shown.extend([u8::MAX, u8::from(next.is_some()) | u8::from(*hides_folders) << 1]);
                 for entry in entries {
                     write_text(entry.spelled().as_bytes(), &mut shown);
                     match &entry.kind {

@@ -3,7 +3,8 @@
 //! A page is the folder's tree in preorder, with every subtree that shows nothing cut down to its
 //! hash. If the scope covers the folder, the page opens the summary. That gives the holder the
 //! salts and the number of entries, so it can tell that none was skipped. Otherwise each shown
-//! entry brings its own salt, and only what is shown is proven.
+//! entry brings its own salt, and only what is shown is proven. Its first page then ends in a mark
+//! if it hides a folder that has the name of a granted frame.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,9 @@ use crate::{BadProof, Entry, FileEntry, Link, Modified, path_proof};
 pub(crate) const HIDDEN: u8 = 0;
 pub(crate) const BRANCH: u8 = 1;
 pub(crate) const ROW: u8 = 2;
+
+/// Follows the way to the folder.
+const HIDES_FOLDERS: u8 = 0xf0;
 
 /// What a hidden subtree adds to a page, with the branch above it.
 const HIDDEN_BYTES: usize = 2 + 32;
@@ -63,6 +67,9 @@ pub(crate) fn write<'a, N: Node<'a>>(
                 return Err(Refusal::BadInput(fault).into());
             }
             page.write(&shown, next, out);
+            if cursor == 0 && hidden_folders(scope, path, page.folder).next().is_some() {
+                way.push(HIDES_FOLDERS);
+            }
             next
         }
     };
@@ -77,25 +84,46 @@ pub(crate) fn require_files_in_sequences(
     path: &SharePath,
     folder: &Folder,
 ) -> Result<(), Refusal> {
-    if scope.frames().is_empty() || scope.covers_all(path) {
-        return Ok(());
-    }
-    let frames = |are_folders: bool| {
-        let rows = folder.rows.iter().filter(move |row| row.target.is_folder() == are_folders);
-        rows.filter_map(|row| {
-            let child = path.join(&row.name).ok()?;
-            let range = scope.range_with(&child)?;
-            // Negative frames have the sign in their prefix.
-            Some(((range.prefix.trim_end_matches('-'), range.suffix.as_str()), child))
-        })
-    };
-    let hidden = frames(true).filter(|(_, child)| !scope.shows(child, true));
-    let (mut hidden, mut shown) = (BTreeMap::from_iter(hidden.rev()), frames(false));
+    let mut hidden = BTreeMap::from_iter(hidden_folders(scope, path, folder).rev());
+    let mut shown = frames_in(scope, path, folder, false);
     while let Some((_, child)) = hidden.first_key_value() {
         let (sequence, _) = shown.next().ok_or_else(|| Refusal::no_frame(child))?;
         hidden.remove(&sequence);
     }
     Ok(())
+}
+
+/// The prefix and suffix of a sequence, and the path of one of its frames.
+type Frame<'a> = ((&'a str, &'a str), SharePath);
+
+/// The folders in `folder` that `scope` has only as the names of files.
+fn hidden_folders<'a>(
+    scope: &'a Scope,
+    path: &'a SharePath,
+    folder: &'a Folder,
+) -> impl DoubleEndedIterator<Item = Frame<'a>> {
+    frames_in(scope, path, folder, true).filter(|(_, child)| !scope.shows(child, true))
+}
+
+/// The folders, or else the other entries, that have a frame's name. None if `scope` has all of `folder`.
+fn frames_in<'a>(
+    scope: &'a Scope,
+    path: &'a SharePath,
+    folder: &'a Folder,
+    are_folders: bool,
+) -> impl DoubleEndedIterator<Item = Frame<'a>> {
+    let rows = if has_only_parts(scope, path) { &folder.rows[..] } else { &[] };
+    rows.iter().filter(move |row| row.target.is_folder() == are_folders).filter_map(|row| {
+        let child = path.join(&row.name).ok()?;
+        let range = scope.range_with(&child)?;
+        // Negative frames have the sign in their prefix.
+        Some(((range.prefix.trim_end_matches('-'), range.suffix.as_str()), child))
+    })
+}
+
+/// Whether `scope` has frames, and not all of `path`.
+fn has_only_parts(scope: &Scope, path: &SharePath) -> bool {
+    !scope.frames().is_empty() && !scope.covers_all(path)
 }
 
 /// The units that listing `path` to its end costs.
@@ -120,7 +148,7 @@ pub(crate) fn read(
     cursor: u64,
     mut body: Reader,
 ) -> Result<(Option<Hash>, Proven), BadProof> {
-    let (target, listing) = if let Some(page) = body.0.strip_prefix(&[FOLDER]) {
+    let (target, mut listing) = if let Some(page) = body.0.strip_prefix(&[FOLDER]) {
         body.0 = page;
         let (modified, entries) = (read_time(&mut body)?, Vec::new());
         let page = Checker {
@@ -142,6 +170,13 @@ pub(crate) fn read(
     };
     let mut spelled = Vec::new();
     let root = path_proof::root_of(path, &target, &mut body, |name| spelled.push(name.into()))?;
+    if let Listing::Page { hides_folders, .. } = &mut listing
+        && cursor == 0
+        && body.0 == [HIDES_FOLDERS]
+        && has_only_parts(scope, path)
+    {
+        (*hides_folders, body.0) = (true, &[]);
+    }
     body.finish()?;
     spelled.reverse();
     Ok((root, Proven { listing, spelled, digest: target.digest() }))
@@ -264,7 +299,7 @@ impl Checker<'_, '_> {
         let Self { modified, entries, .. } = self;
         (
             Target::Folder(FolderRef::new(summary, top, modified).into()),
-            Listing::Page { entries, next, modified },
+            Listing::Page { entries, next, modified, hides_folders: false },
         )
     }
 
@@ -319,5 +354,12 @@ pub enum Listing {
     Link(Link),
     /// Entries of a folder, sorted by the bytes of their names, the cursor of the next page, and
     /// the folder's own time.
-    Page { entries: Vec<Entry>, next: Option<u64>, modified: Option<Modified> },
+    Page {
+        entries: Vec<Entry>,
+        next: Option<u64>,
+        modified: Option<Modified>,
+        /// On the first page, whether a folder with a granted frame's name is left out. That is only the
+        /// peer's word, and only a reason to ask.
+        hides_folders: bool,
+    },
 }

@@ -135,7 +135,10 @@ impl Players {
         if let Listed::Link(_) = listed {
             return Err(Refusal::IsLink(folder));
         }
-        listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
+        match listed.answer_for(path) {
+            Some(answer) => answer,
+            None => blocks.capability().stat(path).await,
+        }
     }
 
     async fn process_of(&self, request: &Parts) -> Option<Process> {

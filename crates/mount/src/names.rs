@@ -72,7 +72,10 @@ impl Names {
 
     async fn find_in(&self, folder: &SharePath, path: &SharePath) -> Result<Kind, Refusal> {
         let listed = self.blocks.capability().list(folder).await?;
-        listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
+        match listed.answer_for(path) {
+            Some(answer) => answer,
+            None => self.blocks.capability().stat(path).await,
+        }
     }
 
     /// A read of a folder is refused with its time, and costs nothing.
