@@ -279,6 +279,8 @@ fn a_folder_that_takes_no_name_holds_up_no_other_delivery_of_its_version() {
     assert_eq!(jobs.map(|mut job| eventually("the put ends", || job.exit_code())), [6, 0]);
     assert_eq!(put(&cluster, &cap, "retake", "z/f").code, 0);
     assert_eq!(published(&cluster, "a/f").unwrap(), b"frame");
+    let ran = cluster.admin().run("share reel --name reel");
+    assert!(ran.code == 0 && !ran.stderr.contains("has lost"), "{ran:?}");
     drop(closed);
     eventually("it gets its name", || fs::read(cluster.path("reel/a/f")).ok());
 }

@@ -1,6 +1,6 @@
 //! Turns the rule's verdicts into a proposal.
 
-use countdown_content::store::{Run, Scan, StoredVersion};
+use countdown_content::store::{FileCopy, Run, Scan, StoredVersion};
 use countdown_model::{Hash, Scope, SharePath};
 
 use super::{Comparison, Hold, Proposal, unchanged};
@@ -21,7 +21,9 @@ impl Comparison<'_> {
     ) -> Proposal {
         let is_served_here = |path: &&SharePath| {
             let copy = newest.and_then(|it| it.copy_of(path).ok()?);
-            copy.is_some_and(|it| it.spot.site.folder == run.folder)
+            // A delivered file may still wait for its name.
+            let waits = |it: &FileCopy| it.is_staged() && it.place(path).is_file();
+            copy.is_some_and(|it| it.spot.site.folder == run.folder && !waits(&it))
         };
         let is_whole = only.covers(&SharePath::root());
         let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
