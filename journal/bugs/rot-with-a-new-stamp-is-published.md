@@ -30,8 +30,16 @@ The plan was to store the stamp without its time of change. That has no birth, a
 
 The cost is a question for an edit in place that keeps the size and date, and also changes the name or mode.
 
-**Left:** tmpfs, exFAT and sshfs. A `--path` that has the new name and not the old, since finding that would read the whole version for each new frame. And a rename or `chmod` before the first `share` by release 0.8.
+A `--path` that has only the new name now looks for the old one in that file's folder and those above it, which the run reads anyway.
+
+**Left:** tmpfs, exFAT and sshfs. A `--path` that has only the new name of a file from some other folder. And a rename or `chmod` before the first `share` by release 0.8.
+
+## Why the rest stays
+
+On those three disks a write through a mapping, or one that puts the date back, changes the bytes and no stamp. That is all that rot does, and calling both damage was built and failed. Before the first `share` by release 0.8 the inode was not stored.
+
+The move could be caught, by reading the whole version for each new frame, or by an index of inodes that every publication would keep. Both make `--path` slower for all, for a case in which the old name stays in the share with its sound hash.
 
 ## Test
 
-`tests/cli/publishing/held_files.rs` has five kinds of change, a watch, and the twins. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` now shares the new name alone, and is expected to fail.
+`tests/cli/publishing/held_files.rs` has five kinds of change, a watch, and the twins. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` moves the file to another folder and shares the new name alone, and is expected to fail.

@@ -1,6 +1,6 @@
 # A large new folder is added to a share by a slip of `--name`
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,14 @@ A folder that was never shared, and has at least half as much as a share, is sha
 
 A second owner's first folder looks the same, and the manual lets it add files with no option.
 
-## Earlier attempts
+## Fix
 
-None was built. The sound rule is to refuse any new folder that has none of the share's paths, whatever its size. That breaks programs that follow release 0.7's manual, so it needs an upgrade step.
+Any new folder that is shared whole is refused if it has none of the share's files, whatever its size. The refusal says to check `--name`, and to add the files with `--path`. A share with no files takes any folder, and so does `--delete-unseen`, which a build that remakes its directory gives. `--allow-shrink` still overrides it.
+
+It costs one question where a second owner's first folder, or a main folder that follows a job's first shot, has no file of the share. Under release 0.7 those passed only while they had half as much as the share.
+
+A wrong folder that has one of the share's files is refused as a conflict, unless that file has the same bytes. It then is a copy with additions, for all that anyone can see.
 
 ## Test
 
-`scripts/known-bugs/writes/wrong-name-adds-a-new-folder.py` is expected to fail.
+`a_folder_of_another_share_is_not_added_by_a_slip_of_the_name_however_large_it_is` in `tests/cli/publishing/held_files.rs` now tries the folder before it was ever shared too.

@@ -485,6 +485,10 @@ fn the_main_folder_does_not_drop_the_shot_that_a_share_began_with() {
             "mkdir -p job/shots/4 reel/shots/1 reel/a && touch job/shots/4/f reel/shots/1/f",
         );
         admin.ok(&share("job --path shots/4"));
+        if words == "reel" {
+            assert!(admin.refused(2, &share(words)).contains("--name"));
+            admin.ok(&share("reel --allow-shrink"));
+        }
         (0..2).for_each(|_| drop(admin.ok(&share(words))));
         assert_eq!([names(&cluster, "shots/1"), names(&cluster, "shots/4")], ["f", "f"]);
 
@@ -634,7 +638,8 @@ fn a_folder_that_is_made_while_the_disk_above_it_is_away_deletes_nothing() {
     shell(&cluster, "mkdir -p disk/reel/sh; for it in 1 2 3; do echo $it > disk/reel/sh/$it; done");
     cluster.admin().ok(&share("disk/reel"));
     shell(&cluster, "mv disk away; mkdir -p disk/reel/sh; cd disk/reel/sh; echo 4 > 4; echo 5 > 5");
-    cluster.admin().ok(&share("disk/reel"));
+    assert!(cluster.admin().refused(2, &share("disk/reel")).contains("its disk"));
+    cluster.admin().ok(&share("disk/reel --allow-shrink"));
     shell(&cluster, "cp disk/reel/sh/* away/reel/sh; rm -r disk; mv away disk");
     cluster.admin().ok(&share("disk/reel"));
     assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 5", "1"]);

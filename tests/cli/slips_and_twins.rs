@@ -163,7 +163,7 @@ fn in_a_folder_that_has_lost_its_record() {
         ("a rebuild in the same directory", "2", "rm -r * ../.countdown; e 1 2", Goes),
         ("the next card, with the same names", "2", "anew; e 1 2", Asks),
         ("the next card, with one equal file", "2 settings", "anew; e 1; w settings", Asks),
-        ("the disk above is away", "2", "anew; w 3 4", Stays),
+        ("the disk above is away", "2", "anew; w 3 4", Asks),
         ("the same, with one equal file", "scene", "anew; w 3 scene", Stays),
     ];
     play("", "", &stories);

@@ -44,6 +44,18 @@ fn a_rotten_file_with_a_new_mode_or_name_is_held_until_it_is_touched() {
 }
 
 #[test]
+fn so_it_is_if_only_its_new_name_is_shared() {
+    let (cluster, line) = (mirrored(), format!("{SHARE} --path sh/3 --path sh/4"));
+    shell(&cluster, &format!("cd reel; {ROT}; mv sh/1 sh/3; mv sh/2 sh/4"));
+    let told = question(&cluster.admin(), &line);
+    assert!(told.contains("`sh/3`, which may be damaged"), "{told}");
+    assert_eq!(names(&cluster, "sh"), "1 2 4");
+    shell(&cluster, "touch reel/sh/3");
+    cluster.admin().ok(&line);
+    assert_eq!(newest(&cluster, "sh/3"), "Xh/1");
+}
+
+#[test]
 fn a_watch_holds_it_too() {
     let cluster = mirrored();
     let watch = cluster.admin().start(&format!("{SHARE} --watch"));
@@ -95,6 +107,7 @@ fn a_folder_of_another_share_is_not_added_by_a_slip_of_the_name_however_large_it
     let cluster = mirrored();
     let admin = cluster.admin();
     shell(&cluster, "mkdir -p rival/sh; for it in 5 6 7 8 9; do seq $it > rival/sh/$it; done");
+    assert!(admin.refused(2, "share rival --name reel").contains("--name"));
     admin.ok("share rival --name rival");
     assert!(admin.refused(2, "share rival --name reel").contains("--name"));
     assert_eq!(names(&cluster, "sh"), "1 2");

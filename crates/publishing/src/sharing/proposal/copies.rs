@@ -85,10 +85,14 @@ impl Comparison<'_> {
         if is_a_copy { new } else { Vec::new() }
     }
 
-    /// Whether a new folder has been shared under another name, and has none of this share's files.
-    pub fn is_another_shares(&self, run: &Run) -> bool {
+    /// Whether a new folder has none of the share's files, so that `--name` may be a slip. Unless it is another
+    /// share's, it may fill an empty share or be told to replace this one.
+    pub fn is_a_stranger(&self, run: &Run) -> bool {
         let mut files = self.paths.iter().filter(|it| State::content(it.1.newest).is_some());
-        self.record.has_other_shares() && !self.is_fresh && !files.any(|it| run.has(it.0))
+        let joins_files = files.clone().next().is_some() && !self.publishing.allowed.delete_unseen;
+        (joins_files || self.record.has_other_shares())
+            && !self.is_fresh
+            && !files.any(|it| run.has(it.0))
     }
 
     /// Only where the folder differs from its own record, as it may be a copy from before those rows.

@@ -1,9 +1,9 @@
 //! Finds the files that a run leaves out, though its owner may have meant them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::iter::successors;
 
-use countdown_content::store::{FileCopy, Run, Scan, Status};
+use countdown_content::store::{FileCopy, Run, Scan, Status, StoredVersion};
 use countdown_model::{Scope, SharePath};
 
 use super::{Comparison, Hold};
@@ -39,11 +39,15 @@ impl Comparison<'_> {
 
     /// A write moves a file's date, unless a tool puts that back. Then only its time of change tells an edit
     /// from rot, and a new name, mode or owner moves that too.
-    pub fn hold_rotten_files(&mut self, (run, scan): (&Run, &Scan)) {
+    pub fn hold_rotten_files(&mut self, (run, scan): (&Run, &Scan), only: &Scope) {
         let Some(last) = self.head.last.and_then(|it| run.version(it)) else { return };
+        let changed = self.paths.iter().filter(|it| it.1.base().is_some() && it.1.is_changed());
+        let changed =
+            changed.filter_map(|(path, _)| Some((path.clone(), last.copy_of(path).ok()??)));
         let mut earlier = HashMap::<_, Vec<_>>::new();
-        for (path, _) in self.paths.iter().filter(|it| it.1.base().is_some() && it.1.is_changed()) {
-            let Ok(Some(FileCopy { entry, spot })) = last.copy_of(path) else { continue };
+        for (path, FileCopy { entry, spot }) in
+            changed.chain(self.beside_new_files(&last, scan, only))
+        {
             let Some(inode) = spot.inode else { continue };
             let file = (inode.file(), entry.size, entry.attributes.modified);
             earlier.entry(file).or_default().push((path, inode, entry.hash));
@@ -52,11 +56,13 @@ impl Comparison<'_> {
             let Status { inode, size, modified, .. } = item.status;
             let names = earlier.get(&(inode.file(), size, Some(modified)));
             let Some((names, copy)) = names.zip(item.copy.as_ref()) else { continue };
-            let is_edit = names.iter().any(|it| *it.0 == item.path && it.1 == inode);
+            let is_edit = names.iter().any(|it| it.0 == item.path && it.1 == inode);
             if is_edit || names.iter().any(|it| it.2 == copy.entry.hash) {
                 continue;
             }
-            let gone = names.iter().filter(|it| self.paths[it.0].folder.is_none());
+            let gone = names
+                .iter()
+                .filter(|it| self.paths.get(&it.0).is_some_and(|it| it.folder.is_none()));
             self.held.extend(gone.map(|it| (it.0.clone(), Hold::NameOfRotten)));
             if self.paths[&item.path].folder != self.paths[&item.path].newest {
                 self.held.insert(item.path.clone(), Hold::Rotten);
@@ -68,6 +74,30 @@ impl Comparison<'_> {
         let above = above.filter(|it| self.paths.get(it).is_some_and(Sides::is_lost));
         let above = Vec::from_iter(above.map(|it| (it, Hold::NameOfRotten)));
         self.held.extend(above);
+    }
+
+    /// The files outside `only` that `last` has in the folders of new ones, which may be their old names. To
+    /// search further would read the whole version for each new frame.
+    fn beside_new_files(
+        &self,
+        last: &StoredVersion,
+        scan: &Scan,
+        only: &Scope,
+    ) -> Vec<(SharePath, FileCopy)> {
+        let is_new = |path| self.paths.get(path).is_some_and(|it| it.base().is_none());
+        let new = scan.files().filter(|it| is_new(&it.path));
+        let new = Vec::from_iter(
+            new.filter(|it| it.path.parent().is_some_and(|it| !only.covers_all(&it))),
+        );
+        if new.is_empty() {
+            return Vec::new();
+        }
+        let dates = HashSet::<_>::from_iter(new.iter().map(|it| Some(it.status.modified)));
+        let ways = HashSet::<_>::from_iter(new.iter().flat_map(|it| it.path.lineage()));
+        let files = last.files(0, |folder, _| ways.contains(folder.as_str())).flatten();
+        let alike =
+            files.filter(|it| dates.contains(&it.1.attributes.modified) && !only.covers(&it.0));
+        alike.filter_map(|(path, _, copy)| Some((path, copy?))).collect()
     }
 
     /// To be behind is ordinary. But an item of `only` that has just earlier takes, or just what was fetched
