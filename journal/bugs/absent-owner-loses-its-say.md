@@ -26,6 +26,10 @@ The first `share` now [waits for every owner that the backup knows](../taking-up
 
 A backup after the change closes all three, as the script's control shows.
 
+## Why the rest has no fix
+
+No bit on any running device depends on whether the absent owner excluded that name. So a rule must treat both histories alike. To refuse in both stops every new name in a share that was made after the backup, and every delivery after an owner has left, with no device that could ever lift it.
+
 ## Test
 
 `scripts/known-bugs/operator/absent-owner-loses-its-say.py` is expected to fail.

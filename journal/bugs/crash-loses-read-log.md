@@ -39,6 +39,10 @@ That folder does not outlast a power cut or a new container. A note in the home 
 
 The log of a killed peer lacks its last second's counts until the peer next starts with `--read-log`. No line says so meanwhile. To write them at once would take a second process that outlives the peer.
 
+## Why the rest has no fix
+
+A killed process writes nothing, and a count that is synced before each reply names replies that never left. That was tried, and is above. The log already has a synced line for every file that was sent, so only how often it was read waits for the next start.
+
 ## Test
 
 `the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. `a_killed_peers_read_log_gets_each_count_or_says_that_it_has_a_gap` in `tests/cli/faults.rs`, and the test in `src/read_log/counts.rs`. `scripts/known-bugs/assorted/crash-loses-read-counts.py` shows what is left.

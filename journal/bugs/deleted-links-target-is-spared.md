@@ -29,6 +29,12 @@ What is left: a device that can list no version with the link. That is any but t
 
 A deleted path that a reader's grant names is sought in up to 16 versions. The command exits with 6 if all peers of such a version are stopped. The grants that name the path, and the targets of the links that still exist, are revoked before that. A path that only a writer's grant names is not sought.
 
+## Why the rest stays
+
+If the publisher is off or lost, no running device knows that the path was a link. It looks like any deleted shot, whose revocation is complete.
+
+While the publisher serves, a fix is possible, and was not built: a new request by which an owner asks it only where a path led in a recent version. That would leave a revocation's reach depending on whether a laptop is on. The spared grant is of a path that still exists, and `revoke --path` of that path ends it.
+
 ## Test
 
 `a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link` in `tests/cli/receipts/paths.rs`. `so_it_is_by_a_device_that_can_list_no_version_with_the_link` is expected to fail.

@@ -18,6 +18,10 @@ Release 0.7 gave the record its own form, and left the rows as the folder's own 
 
 See that fix. A plain `get` of the newest version into the folder marks the rows, and ends it. `get --delete`, which was advised, is refused unless the folder is behind.
 
+## Why the rest has no fix
+
+Release 0.7 has already overwritten the fact. Its record of such a folder equals that of a folder which published those files itself, and there putting an older file back is an edit that needs no option. Doubting every row of a record from 0.7 would ask that of every upgraded owner, to guard the few that fetched under 0.6.
+
 ## Test
 
 `scripts/known-bugs/operator/draft-undoes-a-fix-after-two-upgrades.py` is expected to fail. It starts from homes that the two releases recorded.

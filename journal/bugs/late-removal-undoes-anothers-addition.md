@@ -26,6 +26,10 @@ What is left: that second copy can be late too. It takes one addition before it 
 
 One more round trip for an ending, if its device has not heard of another device's addition of that very role.
 
+## Why the rest has no fix
+
+A sender that has ended sends the same last message as one that still waits for its answer. If the leader always yields, an owner that keeps adding itself can never be removed. If it ever does not, that copy can be the late one. Only a clock could tell them apart, and of the two errors this one ends access.
+
 ## Test
 
 `a_late_removal_undoes_no_later_addition_by_another_device` in `crates/grantor/tests/group/late.rs`, and `an_ending_yields_once_to_a_device_that_keeps_adding` in `office/fences.rs`. `nor_does_one_that_has_yielded_before` is expected to fail.

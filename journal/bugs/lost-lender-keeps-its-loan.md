@@ -24,6 +24,10 @@ The cost is one more command to the grantors for each block, sent beside its rev
 
 Nothing can mend a home that never runs again. The grantors cannot tell it from one that is cut off, and no capability may end by a clock. The count still bounds the loan.
 
+## Why the rest has no fix
+
+The grantors get the same messages from a home that is lost as from one that is cut off for an hour: none. Ending the loan for silence is a lease by time, which the system rules out, and it would end a cut-off lender's loan in the middle of its job.
+
 ## Test
 
 `test_a_loan_ends_at_the_homes_next_command_if_all_its_lenders_processes_are_lost` in `python/tests/test_processes.py`.

@@ -38,6 +38,12 @@ The only peer that answers, or two that lie together, can still deny:
 
 `the_only_peer_cannot_deny_a_whole_granted_folder` is an expected failure. It has scripted peers, as the real program does not lie. The decision has a design for the first case.
 
+## Why the rest stays
+
+A version of release 0.7 has a fixed root with no index of names. A proof from its tree must open the neighbours, which shows them for no unit, so that case has no fix.
+
+A granted path's own absence can be proven, by [the design with a secret for each share](../proving-absence.md#what-is-left). It was not built. It changes the ledger, every owner's publication and restores, and adds a question to the grantors for each missing frame, so a read of a missing name would fail while they are away. The lie takes an appointed peer that runs a changed program, and every other peer off or lying too. Such a peer can already withhold the file. It can never supply wrong bytes.
+
 ## Test
 
 `crates/client/tests/client/listings.rs`: `one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope`, `a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit` and `a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer`.

@@ -28,6 +28,10 @@ None. A request does not show `--checksum`.
 
 The manual says not to give `--checksum`.
 
+## Why the rest has no fix
+
+The server cannot see the option, and rclone takes a missing hash for an equal one. Only a true MD5 or SHA-1 would do. It would have to be in the manifest, so every `share` would hash each file a second time, with a hash several times slower than BLAKE3, and versions of earlier releases would still lack it. Release 0.7 kept the old file too: what is new is only that rclone's notice is gone.
+
 ## Test
 
 An expected failure: `scripts/known-bugs/assorted/rclone-checksum-keeps-a-retake.py`.

@@ -27,6 +27,12 @@ A rule by file types kept some of these frames, but [also kept deleted files](de
 
 **Left:** a folder that was once shared whole and keeps at least as many files as it loses, and a main folder's watch. Those are the very events of `rm FILE; share`, the commonest deletion.
 
+## Why the rest has no fix
+
+A folder that was shared whole, loses two of its five files and is shared again is the manual's first example of a deletion. The two histories have the same files, stamps, record and command. Any question here would be asked of every deletion. `share` names the files, and mirrors keep them until a prune.
+
+A scratch folder can no longer become a main one unasked, unless it has one of the share's files: see [the fix for a wrong name](wrong-name-adds-a-new-folder.md).
+
 ## Test
 
 `in_a_jobs_folder_that_adds_none` in `tests/cli/slips_and_twins.rs` has the mended case. `scripts/known-bugs/writes/scratch-folder-passes-for-a-trim.py` now shares its folder whole first, and is expected to fail.

@@ -26,6 +26,10 @@ The plan moved the whole record there. A user may have several such folders, and
 
 **Left:** the lead deletes the very folder that has the notes. That is the same evidence as a job's frames from another folder, which must stay.
 
+## Why the rest has no fix
+
+Once the folder with the notes is gone, the lead's disk has no trace that the artist's file was ever in it. The same record and share result if a job published that file from another machine, and there deleting it would lose the only copy of work that the lead never saw. `share` keeps the file, names it as one that the folder is behind at, and `--delete-unseen` deletes it.
+
 ## Test
 
 `tests/cli/publishing/locked_records.rs`. `scripts/known-bugs/writes/unshared-record-loses-a-deletion.py` now deletes the whole shot, and is expected to fail.

@@ -196,3 +196,19 @@ fn the_ledger_lacks_no_read_for_much_over_a_second_at_any_rate() {
         }
     }
 }
+
+/// An open bug: see `journal/bugs/many-mirrors-fetches-lag.md`.
+#[test]
+#[should_panic = "a fetch was not shown"]
+fn nor_does_it_lack_a_fetch_at_a_source_with_many_mirrors() {
+    let mut world = world();
+    for mirror in 100..133 {
+        world.become_new_mirror(mirror);
+        world.read(0);
+    }
+    world.pass(2 * QUIET);
+    let before = world.units().served;
+    world.read(0);
+    (0..140).for_each(|_| world.pass(10 * MS));
+    assert_eq!(world.units().served, before + 1, "a fetch was not shown");
+}

@@ -1,0 +1,23 @@
+# `put --replace` of a plain copy of a fetched folder replaces every file
+
+Area: writes. State: open.
+
+## Found by
+
+What [the fix for a fetched folder](put-replace-undoes-a-colleague.md) left. Release 0.7 has it too.
+
+## How it showed
+
+An artist copies her fetched folder with `cp -r`, edits one file there, and puts the copy with `--replace`. A colleague's later edit of another file is undone, with exit 0. The receiver keeps the replaced file until a prune.
+
+## Cause
+
+The copy has no record, and `--replace` of any other folder means "replace what is there".
+
+## Why it has no fix
+
+Going back to old files on purpose is the same command on the same bytes, and is what the refusal in a fetched folder advises. The device could look for these hashes in the records of its other copies, but that would refuse this way back, and miss a copy on another device. A record inside the folder would travel with `cp -r`, but a holder's copy holds only the share's files, and `cp -r work/*` would still drop it.
+
+## Test
+
+`scripts/known-bugs/writes/plain-copy-replaces-all.py` is expected to fail.
