@@ -40,4 +40,6 @@ Not read here: `job_folders.rs` but for one test, and the oracle of `random_show
 
 ## Mended since
 
-The fault audit's points 1 and 4 are mended: it now fails if a version after a receipt has a delivery under that capability, and it sees hidden names everywhere but in the receiver's folder. `is_served` retries only exits 6 and 7. The other points stand.
+The fault audit's points 1 and 4 are mended: it now fails if a version after a receipt has a delivery under that capability, and it sees hidden names everywhere but in the receiver's folder. `is_served` retries only exits 6 and 7.
+
+Two more have new tests beside the weakened ones: `nor_does_it_join_the_parts_of_a_replaced_file_once_the_home_is_back`, and `but_it_hides_no_loss_of_the_same_run`. The audit's points 2, 3 and 5 stand, as do the rows for a mirror's export and for `random_show/owners.rs`.

@@ -115,6 +115,28 @@ fn a_home_that_hangs_holds_up_no_file_and_no_revocation_and_joins_no_parts() {
 }
 
 #[test]
+fn nor_does_it_join_the_parts_of_a_replaced_file_once_the_home_is_back() {
+    let cluster = Cluster::new();
+    cluster.share(&[("first", 100), ("cut", 100), ("whole", 100)]);
+    let Some(home) = RemoteHome::of(&cluster, "agent-1") else { return };
+    let earlier = Gateway::start(&cluster, 99);
+    assert_eq!(earlier.get("cut", &[]).status, 200);
+    drop(earlier);
+    cluster.share(&[("cut", 200)]);
+    let (gateway, mut waiting) = (Gateway::start(&cluster, 99), Vec::new());
+    assert_eq!(gateway.get("first", &[]).status, 200);
+    unless_hung(&home, || {
+        assert_eq!(gateway.get("cut", &[]).body, noise("cut", 200));
+        let mut curl = cluster.command("curl");
+        curl.args(["-qsS", "--noproxy", "*", "-o/dev/null", "-w%{http_code}", "-r50-"]);
+        waiting.push(curl.arg(gateway.url("cut")).stdout(Stdio::piped()).spawn().unwrap());
+        assert_eq!(gateway.get("whole", &[]).status, 200);
+    });
+    assert_eq!(waiting.remove(0).wait_with_output().unwrap().stdout, b"428");
+    assert_eq!(gateway.get("cut", &["-r", "50-"]).status, 428);
+}
+
+#[test]
 fn a_stall_of_the_home_refuses_no_range_and_loses_no_record() {
     let cluster = Cluster::new();
     cluster.share(&[("first", 100), ("whole", 100), ("part", 100)]);

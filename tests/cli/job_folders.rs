@@ -159,6 +159,19 @@ fn a_jobs_exclude_is_no_loss() {
 }
 
 #[test]
+fn but_it_hides_no_loss_of_the_same_run() {
+    let cluster = with_a_scratch_folder();
+    shell(&cluster, "for it in a b c; do echo $it > job/sh/$it.tmp; done");
+    cluster.admin().ok(&share("job --path sh --wait"));
+    shell(&cluster, "rm job/sh/1");
+    let line = share("job --path sh --exclude *.tmp");
+    assert!(question(&cluster.admin(), &line).contains("`sh/1`"));
+    assert_eq!(names(&cluster, "sh"), "1 2 3 scene");
+    cluster.admin().ok(&format!("{line} --delete"));
+    assert_eq!(names(&cluster, "sh"), "2 3 scene");
+}
+
+#[test]
 fn nor_are_its_renames_under_a_watch() {
     let cluster = with_a_scratch_folder();
     shell(&cluster, "cd job/sh; mkdir take; mv 1 2 3 take");

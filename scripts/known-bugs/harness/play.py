@@ -93,6 +93,8 @@ def _play_alone() -> int:
     env = {name: it for name, it in os.environ.items() if not name.lower().endswith("_proxy")}
     with tempfile.TemporaryDirectory(prefix="known-bug-") as folder:
         outer = Path(folder).resolve()
+        # Some scripts run a job as another user.
+        outer.chmod(0o755)
         for name in "run", "top":
             (outer / name).mkdir()
         env |= {"KNOWN_BUG_FOLDER": str(outer), "TMPDIR": str(outer / "top")}
