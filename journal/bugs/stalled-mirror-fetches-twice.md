@@ -29,7 +29,7 @@ Mirrors' own fetches are not offered, and leave a silent mirror as before.
 
 ## Test
 
-`scripts/known-bugs/sharing/stalled-mirror-fetches-twice.py`.
+`scripts/known-bugs/sharing/stalled-mirror-fetches-twice.py`. Its control shows the bug too, also in release 0.7: with no stall, a fetch of 1 MB at 200 kB/s had the publisher send 1.8 MB. Why is not traced.
 
 Those two tests also hid two other faults, which are [mended](../starved-mirror-tests.md). The first now counts the publisher's bytes on a simulated clock.
 The second still fails on a machine that is starved enough, by this bug: readers that leave the mirror share the thin link with its fetches.
