@@ -8,7 +8,9 @@ use countdown_model::{Hash, Outcome, Refusal, SharePath};
 
 use super::faults::inject;
 use super::{grant, kept, names, newest, published, put, receiving, served, staged_bytes};
-use crate::common::{Cluster, MIB, Process, assert_same_folders, eventually, noise, skip, write};
+use crate::common::{
+    Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, skip, write,
+};
 
 const SHARE: &str = "share reel --name reel";
 
@@ -279,8 +281,12 @@ fn a_folder_that_takes_no_name_holds_up_no_other_delivery_of_its_version() {
     assert_eq!(jobs.map(|mut job| eventually("the put ends", || job.exit_code())), [6, 0]);
     assert_eq!(put(&cluster, &cap, "retake", "z/f").code, 0);
     assert_eq!(published(&cluster, "a/f").unwrap(), b"frame");
-    let ran = cluster.admin().run("share reel --name reel");
-    assert!(ran.code == 0 && !ran.stderr.contains("has lost"), "{ran:?}");
+    // Nor can `share` give the file its name.
+    let (share, mut strace) =
+        (cluster.admin().command("share reel --name reel"), cluster.command("strace"));
+    strace.args(["-fo/dev/null", "-einject=renameat2:error=EIO", "-P"]).arg(cluster.path("reel/a"));
+    let ran = Ran::of(strace.arg(share.get_program()).args(share.get_args()), "");
+    assert!(ran.stderr.contains("cannot settle") && !ran.stderr.contains("has lost"), "{ran:?}");
     drop(closed);
     eventually("it gets its name", || fs::read(cluster.path("reel/a/f")).ok());
 }
