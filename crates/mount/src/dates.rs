@@ -15,13 +15,13 @@ use std::time::Duration;
 use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::{Scope, SharePath};
 
+use crate::records::{Record, Records};
+
 /// How long the kernel may keep the names and attributes of a capability that follows. It bounds the
 /// names that a new version has to expire, and how long one stays where that cannot be done: before
 /// Linux 6.2, or while its answer is on the way.
 pub const FOLLOWING_TTL: Duration = Duration::from_millis(500);
 pub const SECOND: i64 = 1_000_000_000;
-/// Past this many records all are forgotten, and every name counts as changed.
-const MAX_RECORDS: usize = 4 << 20;
 /// The key of the record whose `used` is when the device last read.
 const LAST_READ: u64 = 0;
 /// The content of a name that did not exist.
@@ -34,65 +34,29 @@ const EVERY_SCOPE: u64 = 0;
 /// What this device has shown of one share.
 #[derive(Default)]
 pub struct Dates {
-    records: HashMap<u64, Record>,
-    /// By [`Record::identity`], so that a file keeps its date under another name.
-    by_identity: HashMap<u64, i64>,
+    pub records: Records,
     /// The latest version that was shown. Answers from earlier ones are not recorded.
     number: u64,
-    /// The latest `used`, which only rises, whatever the clock does.
-    used: i64,
     /// What the caller has yet to store.
-    pub unsaved: Vec<(u64, Record)>,
+    pub unsaved: HashMap<u64, Record>,
     /// Set when a record says more than a later time of use. The caller clears it.
     pub has_news: bool,
 }
 
-/// What a name was when it was last shown. Times are nanoseconds since 1970.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Record {
-    pub content: u64,
-    /// The owner's time.
-    pub modified: i64,
-    pub date: i64,
-    /// When it was recorded or opened. Between two mounts' records, the later counts.
-    pub used: i64,
-}
-
 impl Dates {
-    /// Takes a stored record.
-    pub fn load(&mut self, key: u64, record: Record) {
-        self.used = self.used.max(record.used);
-        if self.records.get(&key).is_none_or(|known| known.used <= record.used) {
-            self.records.insert(key, record);
-            self.by_identity.insert(record.identity(), record.date);
-        }
-    }
-
-    /// Every record, to store them afresh.
-    pub fn compact(&mut self) -> impl Iterator<Item = (u64, Record)> {
-        self.unsaved.clear();
-        self.by_identity = self.records.values().map(|it| (it.identity(), it.date)).collect();
-        self.records.iter().map(|(key, record)| (*key, *record))
-    }
-
-    pub fn len(&self) -> usize {
-        self.records.len()
-    }
-
     /// When this device last opened a file, listed a folder or followed a link of the share.
-    pub fn last_read(&self) -> Modified {
-        Modified(self.records.get(&LAST_READ).map_or(i64::MIN, |record| record.used))
-    }
-
-    /// The date that was given to the latest of the late changes.
-    pub fn last_given(&self) -> Option<Modified> {
-        self.records.values().filter(|it| it.is_late()).map(|it| Modified(it.date)).max()
+    /// If that cannot be read, it is the time of the latest record.
+    pub fn last_read(&mut self) -> Modified {
+        self.records.has_gap = false;
+        let read = self.records.get(LAST_READ).map(|record| record.used);
+        Modified(read.or(self.records.has_gap.then_some(self.records.used)).unwrap_or(i64::MIN))
     }
 
     /// The date of `path`, which is `kind` in the version of `stamp`.
     pub fn date(&mut self, path: &SharePath, kind: &Kind, stamp: Stamp, now: Modified) -> Modified {
         let is_current = self.is_current(stamp);
-        let before = self.records.get(&name_key(path)).copied();
+        self.records.has_gap = false;
+        let before = self.records.get(name_key(path));
         let has_left =
             before.is_some_and(|it| it.content != ABSENT && self.has_left(path, it, stamp.scope));
         let before = before.or_else(|| self.was_absent(path, stamp.scope).then(Record::default));
@@ -134,6 +98,10 @@ impl Dates {
                 }
             }
         }
+        // Records that cannot be read may show that it has changed.
+        if self.records.has_gap && before.is_none_or(|it| it.content != content) {
+            record.date = record.date.max(now.0);
+        }
         if kind.file().is_some_and(|file| self.looks_like_opened(path, &file, record.date)) {
             record.date = (record.date.div_euclid(SECOND) + 1).saturating_mul(SECOND);
         }
@@ -155,7 +123,7 @@ impl Dates {
         let (key, keys) = (folder_key(folder, stamp.scope), names.iter().map(|it| name_key(&it.0)));
         // Odd, since 0 stands for a listing whose names were not recorded with it.
         let content = keys.clone().fold(0, u64::wrapping_add) | 1;
-        if self.is_current(stamp) && self.records.get(&key).is_none_or(|it| it.content != content) {
+        if self.is_current(stamp) && self.records.get(key).is_none_or(|it| it.content != content) {
             // Any record that is now older than the folder's is that of a name which has left.
             self.record_anew(key, Record { content, ..Record::default() }, now);
             keys.for_each(|key| self.renew(key, now));
@@ -168,7 +136,7 @@ impl Dates {
         if !self.is_current(stamp) {
             return;
         }
-        match self.records.get(&name_key(path)).map(|it| it.content) {
+        match self.records.get(name_key(path)).map(|it| it.content) {
             None if !self.was_absent(path, stamp.scope) => self.take_for_new(path, now),
             None | Some(ABSENT | LEFT) => {}
             Some(_) => {
@@ -182,7 +150,7 @@ impl Dates {
         self.renew(name_key(path), now);
         let (key, content) = (opened_key(path, file), content(&Kind::File(*file)));
         let is_known =
-            self.records.get(&key).is_some_and(|it| (it.content, it.date) == (content, date.0));
+            self.records.get(key).is_some_and(|it| (it.content, it.date) == (content, date.0));
         if !is_known && !self.looks_like_opened(path, file, date.0) {
             self.record_anew(key, Record { content, modified: date.0, date: date.0, used: 0 }, now);
         }
@@ -202,19 +170,19 @@ impl Dates {
         self.advance(look_into_key(folder), now);
     }
 
-    fn last_look(&self, path: &SharePath) -> i64 {
+    fn last_look(&mut self, path: &SharePath) -> i64 {
         let keys = path.parent().map(|it| look_into_key(&it)).into_iter().chain([look_key(path)]);
-        keys.filter_map(|key| Some(self.records.get(&key)?.used)).max().unwrap_or(i64::MIN)
+        keys.filter_map(|key| Some(self.records.get(key)?.used)).max().unwrap_or(i64::MIN)
     }
 
     /// Records a time that never falls.
     fn advance(&mut self, key: u64, now: Modified) {
-        let used = self.records.get(&key).map_or(now.0, |it| it.used.max(now.0));
+        let used = self.records.get(key).map_or(now.0, |it| it.used.max(now.0));
         self.store(key, Record { used, ..Record::default() });
     }
 
     fn date_of_change(
-        &self,
+        &mut self,
         old: Record,
         new: Record,
         (read, looked): (i64, i64),
@@ -222,8 +190,8 @@ impl Dates {
     ) -> i64 {
         let replaces_bytes = old.content != ABSENT && !is_same_folder;
         let used_until = read.max(looked.saturating_add(FOLLOWING_TTL.as_nanos() as i64));
-        match self.by_identity.get(&new.identity()) {
-            Some(&date) if !replaces_bytes || date > used_until => date,
+        match self.records.date_of(new.identity()) {
+            Some(date) if !replaces_bytes || date > used_until => date,
             _ if new.modified > used_until => new.modified,
             // Later than the last read and the last such date, even if the clock has been put back.
             _ => {
@@ -238,21 +206,21 @@ impl Dates {
     }
 
     /// Whether `path` would have a record if it had existed.
-    fn was_absent(&self, path: &SharePath, scope: u64) -> bool {
-        let is_closed = |folder, scope| self.records.contains_key(&folder_key(folder, scope));
+    fn was_absent(&mut self, path: &SharePath, scope: u64) -> bool {
+        let mut is_closed = |folder, scope| self.records.get(folder_key(folder, scope)).is_some();
         path.parent().iter().any(|it| is_closed(it, scope) || is_closed(it, EVERY_SCOPE))
     }
 
     /// Whether `path` was found missing after it had this `record`.
-    fn has_left(&self, path: &SharePath, record: Record, scope: u64) -> bool {
-        let listing = |scope| self.records.get(&folder_key(&path.parent()?, scope));
+    fn has_left(&mut self, path: &SharePath, record: Record, scope: u64) -> bool {
+        let listing = |scope| self.records.get(folder_key(&path.parent()?, scope));
         let mut listings = [scope, EVERY_SCOPE].into_iter().filter_map(listing);
         record.content == LEFT || listings.any(|it| it.content != 0 && it.used > record.used)
     }
 
     /// Whether rsync would take `file` at `date` for other bytes that were opened at `path`.
-    fn looks_like_opened(&self, path: &SharePath, file: &FileEntry, date: i64) -> bool {
-        self.records.get(&opened_key(path, file)).is_some_and(|opened| {
+    fn looks_like_opened(&mut self, path: &SharePath, file: &FileEntry, date: i64) -> bool {
+        self.records.get(opened_key(path, file)).is_some_and(|opened| {
             opened.date.div_euclid(SECOND) == date.div_euclid(SECOND)
                 && opened.content != content(&Kind::File(*file))
         })
@@ -260,57 +228,52 @@ impl Dates {
 
     /// Whatever is first seen at `path` will count as a change.
     fn take_for_new(&mut self, path: &SharePath, now: Modified) {
-        if !self.records.contains_key(&name_key(path)) {
+        if self.records.get(name_key(path)).is_none() {
             self.record(name_key(path), Record { used: now.0, ..Record::default() });
         }
     }
 
     /// Any name in `folder` that has no record will count as a change.
     fn close(&mut self, folder: &SharePath, scope: u64, now: Modified) {
-        if !self.records.contains_key(&folder_key(folder, scope)) {
+        if self.records.get(folder_key(folder, scope)).is_none() {
             self.record(folder_key(folder, scope), Record { used: now.0, ..Record::default() });
         }
     }
 
     fn renew(&mut self, key: u64, now: Modified) {
-        if let Some(record) = self.records.get(&key) {
-            self.record_anew(key, *record, now);
+        if let Some(record) = self.records.get(key) {
+            self.record_anew(key, record, now);
         }
     }
 
     /// Records it as later than any other.
     fn record_anew(&mut self, key: u64, record: Record, now: Modified) {
-        self.used = now.0.max(self.used.saturating_add(1));
-        self.record(key, Record { used: self.used, ..record });
+        self.records.used = now.0.max(self.records.used.saturating_add(1));
+        self.record(key, Record { used: self.records.used, ..record });
     }
 
     fn record(&mut self, key: u64, record: Record) {
-        let is_renewed = |old: &Record| record == Record { used: record.used, ..*old };
-        self.has_news |= !self.records.get(&key).is_some_and(is_renewed);
+        self.has_news |= !self.records.get(key).is_some_and(|old| record.renews(&old));
         self.store(key, record);
     }
 
     fn store(&mut self, key: u64, record: Record) {
-        if self.records.len() >= MAX_RECORDS {
-            self.records.retain(|key, _| *key == LAST_READ);
-            self.by_identity.clear();
+        if self.records.is_full() {
+            self.records.keep_only(LAST_READ);
+            self.unsaved.retain(|key, _| *key == LAST_READ);
             self.close(&SharePath::root(), EVERY_SCOPE, Modified(record.used));
         }
         self.records.insert(key, record);
-        self.by_identity.insert(record.identity(), record.date);
-        self.unsaved.push((key, record));
+        self.unsaved.insert(key, record);
     }
 }
 
-impl Record {
-    fn is_late(&self) -> bool {
-        self.date != self.modified
-    }
-
-    /// The same for one file under any name.
-    fn identity(&self) -> u64 {
-        self.content.wrapping_add(self.modified as u64)
-    }
+/// What stands for `records` once they are too many: the last read, and that every name counts as changed.
+pub fn forgetting(records: &[(u64, Record)]) -> Vec<(u64, Record)> {
+    let used = records.iter().map(|(_, record)| record.used).max().unwrap_or(0);
+    let closed =
+        (folder_key(&SharePath::root(), EVERY_SCOPE), Record { used, ..Record::default() });
+    records.iter().copied().filter(|(key, _)| *key == LAST_READ).chain([closed]).collect()
 }
 
 /// Tells apart what a name can hold: a file by its bytes, a link by its target, a folder by its time.
@@ -489,6 +452,28 @@ mod tests {
         device.sees(2, "latest", link("v2"));
         device.sees(2, "v2", Kind::Folder(Some(Modified(50))));
         assert_eq!(device.sees(2, "v2/f", file("2", 50)), 200);
+    }
+
+    #[test]
+    fn a_name_whose_record_cannot_be_read_counts_as_changed_once() {
+        struct Unreadable;
+        impl crate::records::Archive for Unreadable {
+            fn last_used(&self) -> i64 {
+                150
+            }
+
+            fn slice(&self, _: crate::records::Index, _: usize) -> Option<Vec<(u64, Record)>> {
+                None
+            }
+        }
+        let mut device = Device::that_saw(&[("outdated", file("1", 10))]);
+        device.0.records.set_archive(Box::new(Unreadable));
+        assert_eq!(device.0.last_read(), Modified(150));
+        for number in [2, 3] {
+            let dates =
+                ["outdated", "unknown"].map(|name| device.sees(number, name, file("1", 10)));
+            assert_eq!(dates, [200, 200]);
+        }
     }
 
     #[test]

@@ -28,6 +28,7 @@ mod players;
 mod point;
 mod populating;
 mod reader;
+mod records;
 mod refusals;
 mod sequences;
 mod state;
