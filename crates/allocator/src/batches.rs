@@ -13,7 +13,6 @@ use crate::advances::Advances;
 use crate::grants::Allocation;
 use crate::outbox::Out;
 use crate::parking::LineRequest;
-use crate::policy::Visit;
 use crate::state::Allocator;
 
 /// Most open or parked lines of one run on one leaf. A working peer has one, briefly two.
@@ -89,6 +88,12 @@ impl Allocator {
     fn answer(&mut self, run: Slot, batch: &Batch, out: &mut Out) {
         let (id, record) = (batch.run, &self.draft.ledger.runs()[run]);
         let (superseded, leaves) = (record.superseded, batch.closed || batch.renounces);
+        // A heartbeat changes nothing that a later leader must know, so it costs no commit.
+        let says_nothing = batch.reports.is_empty() && !(batch.confirm || leaves || superseded);
+        if self.advancer.on_batch(id) && says_nothing {
+            let answer = Notice { run: id, answers: Some(batch.sequence), ..Notice::default() };
+            return self.draft.outbox.send(answer, 0, out);
+        }
         let runs = self.draft.ledger.devices()[record.device].runs.iter();
         let open: usize = runs.map(|run| self.draft.ledger.runs()[*run].open_lines()).sum();
         let mut reporter = Reporter {
@@ -166,10 +171,15 @@ impl Allocator {
             }
             terms = (!revoked).then(|| Arc::new(self.draft.ledger.terms(leaf)));
         }
+        // These terms may leave before this entry commits, but only after the capability has.
+        let named = (terms.as_ref().filter(|it| !self.draft.outbox.is_publishing(it.share)))
+            .and_then(|_| self.draft.ledger.named(leaf).map(Arc::new));
         // Only the terms tell a peer that this leaf has no other use for its window.
         let is_first_fetch = terms.is_some() && record.fetches() && need > reported.granted;
         let want =
             if is_first_fetch { want.max(reported.granted.saturating_add(RESTING)) } else { want };
+        // A receiver is not enrolled for what it receives, and a leaf for fetching has only one peer.
+        let near = reporter.near && !record.writes() && !record.fetches();
         let Reporter { id: run, checks, .. } = *reporter;
         let mut demand = LineRequest {
             line,
@@ -180,6 +190,7 @@ impl Allocator {
             recent,
             is_pressed,
             homes,
+            near,
             checks,
             leftover: false,
         };
@@ -207,22 +218,17 @@ impl Allocator {
         let asks = want > before.granted;
         // A line with a reserve seldom asks, and must still become known as the home.
         let stays = asks || (want > need && self.draft.beyond_allowance(line) > 0);
-        let visit = self.habits.on_report(&self.draft.ledger.caps()[leaf], &demand, served, stays);
-        if visit == Visit::Home {
-            self.draft.return_credit(leaf);
-        }
-        // Credit goes to enrolled runs, and a receiver is not enrolled for what it receives.
-        let hops = visit == Visit::Hop && !self.draft.ledger.caps()[leaf].writes();
-        let (busy, permit) = if hops && reporter.near && asks {
-            self.advancer.on_ask(&mut self.draft, advances, cap, line)
-        } else {
-            (self.draft.ledger.own_credit(leaf).is_some(), None)
+        let visit = self.habits.on_report(&self.draft.ledger, &demand, served, stays);
+        let permit = match near && asks {
+            true => self.advancer.on_ask(&mut self.draft, advances, cap, line),
+            false => None,
         };
-        let Allocation { units, advanced, verdict } = self.allocate(demand, visit, busy, permit);
+        let Allocation { units, advanced, verdict } = self.allocate(demand, visit, permit);
         // An advance shows that the capability and the appointment are committed.
         let early_terms = terms.take_if(|_| advanced.at_once > 0);
         if let (Some(part), Some(_)) = (advanced.deferred, &terms) {
-            let update = Update { terms: terms.clone(), ..bare(Verdict::Open) };
+            let update =
+                Update { terms: terms.clone(), named: named.clone(), ..bare(Verdict::Open) };
             reporter.deferred.entry(part).or_default().push(update);
         }
         let unheard = !reporter.heard_all && before.granted > reported.granted;
@@ -230,11 +236,13 @@ impl Allocator {
         // A trim must not overtake a grant.
         let waits = matches!(verdict, Verdict::Exhausted | Verdict::Trim(_));
         if units > advanced.at_once || waits || unheard || renews || terms.is_some() {
-            self.hold(reporter, Update { terms, ..self.draft.update(line, verdict) });
+            let named = named.clone().filter(|_| terms.is_some());
+            self.hold(reporter, Update { terms, named, ..self.draft.update(line, verdict) });
         }
         let verdict = if waits { Verdict::Open } else { verdict };
         if verdict != Verdict::Open || early_terms.is_some() {
-            reporter.at_once.push(Update { terms: early_terms, ..bare(verdict) });
+            let named = named.filter(|_| early_terms.is_some());
+            reporter.at_once.push(Update { terms: early_terms, named, ..bare(verdict) });
         }
     }
 

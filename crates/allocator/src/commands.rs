@@ -18,6 +18,9 @@ use crate::state::Allocator;
 use crate::waiting::Waiting;
 use crate::wanted::Wanted;
 
+/// The holders of a larger grant are unlikely to read all at once.
+const MOST_BORN_WITH_CREDIT: usize = 16;
+
 impl Allocator {
     /// How often to call [`Self::offer_leftovers`]: as late as a healthy peer's report can be.
     pub const LEFTOVERS: Duration = MIN_SILENCE;
@@ -59,6 +62,8 @@ impl Allocator {
             self.draft.log(&step);
             let Step::Command(request) = step else { unreachable!("it was just made") };
             let result = self.draft.effects.result.take().expect("a command has a result");
+            let born = self.draft.ledger.made_usable_by(&request, &result, MOST_BORN_WITH_CREDIT);
+            born.into_iter().for_each(|leaf| self.credit_at_birth(leaf));
             let mut waits = false;
             for drawn in drawn {
                 waits |= self.waits_for_peers(&request, drawn, &result);
@@ -77,8 +82,8 @@ impl Allocator {
         (serial, result)
     }
 
-    /// Gives back the credit of leaves, and ends the enrolment of runs, that have not asked since
-    /// the last call. So only a run that fell silent just before a change of leader ties up credit.
+    /// Gives back idle credit, and ends the enrolment of runs that have been silent since the last
+    /// call. So only a run that fell silent just before a change of leader ties up credit.
     /// Also replaces the key of the seals, ages waiting commands, and looks at every parked line, as
     /// another leaf may have used up a ceiling above it.
     pub fn release_idle(&mut self, out: &mut Out) {

@@ -39,6 +39,7 @@ impl Draft {
         self.outbox.push(step);
         self.ledger.0.apply(step, &mut self.effects);
         self.effects.stopped.drain(..).for_each(|stop| self.outbox.name_in_header(stop));
+        self.effects.published.drain(..).for_each(|share| self.outbox.on_publication(share));
     }
 
     /// An update that names the line's total, and so must wait for a commit.

@@ -19,12 +19,11 @@ pub struct Allocation {
 
 impl Allocator {
     /// Gives a line what the policy allows, and parks it if that is not enough. Older parked lines
-    /// must have had their turn. A `busy` leaf also has its credit topped up.
+    /// must have had their turn. If the run is near, the leaf's credit is topped up too.
     pub(crate) fn allocate(
         &mut self,
         demand: LineRequest,
         visit: Visit,
-        busy: bool,
         permit: Option<Permit>,
     ) -> Allocation {
         let LineRequest { line, reported, .. } = demand;
@@ -63,8 +62,11 @@ impl Allocator {
                 permit,
             ),
         };
-        if busy {
-            self.top_up_credit(line.leaf, amounts.credit);
+        // Credit on top of a reserve would pass those bounds too.
+        let cap = &self.draft.ledger.caps()[line.leaf];
+        let is_in_use = demand.near && (ask.want > 0 || cap.credit().is_some());
+        if is_in_use && amounts.credit > 0 && cap.held() == cap.window() {
+            self.advancer.keep_credit(&mut self.draft, line.leaf, amounts.credit);
         }
 
         let verdict = if units >= ask.need {
@@ -87,7 +89,7 @@ impl Allocator {
         let may_have = demand.checks
             && (ask.rivals == 0 || ask.share.is_some())
             && (ask.need > 0 || !ask.contended)
-            && ledger.own_credit(line.leaf).is_none()
+            && ask.advanceable.is_none_or(|credit| credit == 0)
             && self.habits.is_home(&demand, &ledger.caps()[line.leaf])
             && ledger.may_reserve(line.leaf)
             && !ledger
@@ -103,6 +105,7 @@ impl Allocator {
         (ask.held == held - beyond).then_some(())?;
         let largest = |allowance| ledger.caps().largest_reserve(line.leaf, beyond, allowance);
         let Reserve { units, allowance } = policy::reserve(ask, held, recent.into(), largest)?;
+        self.draft.return_credit(line.leaf);
         self.draft.log(&Step::Reserve {
             line,
             reported,
@@ -156,9 +159,10 @@ impl Allocator {
         leftover
     }
 
-    /// Says whether the line got any unit.
+    /// Says whether the line got any unit. Its request is old, so that earns no credit.
     fn serve_parked(&mut self, demand: LineRequest) -> bool {
-        let Allocation { units, verdict, .. } = self.allocate(demand, Visit::Hop, false, None);
+        let Allocation { units, verdict, .. } =
+            self.allocate(LineRequest { near: false, ..demand }, Visit::Hop, None);
         if units > 0 || verdict == Verdict::Exhausted {
             let update = self.draft.update(demand.line, verdict);
             self.draft.outbox.after_commit(demand.run).updates.push(update);
@@ -217,12 +221,17 @@ impl Allocator {
         }
     }
 
-    fn top_up_credit(&mut self, leaf: Slot, target: u64) {
-        let before = self.draft.ledger.own_credit(leaf);
-        let is_orphaned = before.is_none() && self.draft.ledger.caps()[leaf].credit().is_some();
-        let units = target.saturating_sub(before.unwrap_or(0)).min(WINDOW);
-        if units > 0 && !is_orphaned {
-            self.advancer.add_credit(&mut self.draft, leaf, units as u8);
+    /// Gives a new leaf its credit in the entry that makes it usable, so that its first read waits for
+    /// no other. A pooled leaf's units are its siblings' too, so it gets none before it reads.
+    pub(crate) fn credit_at_birth(&mut self, leaf: Slot) {
+        let (ledger, cap) = (&self.draft.ledger, &self.draft.ledger.caps()[leaf]);
+        let is_reader = !(cap.writes() || cap.for_mirror || cap.pooled);
+        let is_usable = !(ledger.is_provisional(leaf) || ledger.caps().is_revoked(leaf));
+        // A repeated command names its leaves again.
+        if is_reader && is_usable && !cap.may_have_served() && !self.is_contended(leaf) {
+            let (surplus, kept_for_log) = (cap.units().free, self.kept_for_log);
+            let target = policy::credit(Ask { surplus, kept_for_log, ..Ask::default() }, 0, 0);
+            self.advancer.keep_credit(&mut self.draft, leaf, target);
         }
     }
 

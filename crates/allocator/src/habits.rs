@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use countdown_counts::Cap;
 use countdown_ledger::Ledger;
 use countdown_model::RunId;
-use countdown_model::limits::WINDOW;
+use countdown_model::limits::{RESTING, WINDOW};
 use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
@@ -37,6 +37,9 @@ struct Trail {
     /// By how many reads that run is ahead of all others together. It is the home until it falls
     /// behind, or wants no spare units.
     lead: Option<u64>,
+    /// The leaf does better there with no credit: the run could take none, is busy enough for a
+    /// reserve, or has every file. Until then each new run may be just a stop on the way.
+    has_settled: bool,
     moves: u8,
     /// The ages of the last move and of the last report.
     moved: u8,
@@ -56,6 +59,7 @@ impl Trail {
     fn visit(&self, run: RunId) -> Visit {
         let is_home = match self.homes[..] {
             [] if self.lead.is_none() || self.moves == MOVES_OF_A_HOPPER => return Visit::Hop,
+            [] if !self.has_settled => return Visit::Hop,
             [] => self.run == run,
             _ => self.homes.iter().any(|home| home.run == run),
         };
@@ -67,16 +71,18 @@ impl Habits {
     /// Notes a line's report of `served` more reads, which `asks` for more units or only settles.
     pub fn on_report(
         &mut self,
-        leaf: &Cap,
+        ledger: &Ledger,
         request: &LineRequest,
         served: u64,
         asks: bool,
     ) -> Visit {
+        let leaf = &ledger.caps()[request.line.leaf];
         if leaf.fetches() {
             return Visit::Home;
         }
         let (run, lead) = (request.run, (request.want > request.need).then_some(LEADS[0]));
-        let new = Trail { run, lead, moves: 0, moved: 0, heard: 0, homes: Vec::new() };
+        let (has_settled, moves, moved, heard, homes) = Default::default();
+        let new = Trail { run, lead, has_settled, moves, moved, heard, homes };
         let trail = match asks || request.homes > 1 {
             true => Some(self.0.entry(request.line.leaf).or_insert(new.clone())),
             false => self.0.get_mut(&request.line.leaf),
@@ -90,7 +96,7 @@ impl Habits {
             let named = usize::from(request.homes).min(MAX_HOMES);
             trail.homes.drain(..trail.homes.len().saturating_sub(named));
             // Whichever home is left alone later is then the only one at once.
-            (trail.lead, trail.moves) = (None, 0);
+            (trail.lead, trail.moves, trail.has_settled) = (None, 0, true);
         }
         if !trail.homes.is_empty() {
             return trail.visit(run);
@@ -101,6 +107,11 @@ impl Habits {
         };
         if asks && trail.run != run && trail.lead.is_none() {
             *trail = Trail { moves: (trail.moves + 1).min(MOVES_OF_A_HOPPER), ..new };
+        }
+        if trail.run == run && !trail.has_settled {
+            trail.has_settled = !request.near
+                || u64::from(request.recent) > RESTING
+                || ledger.serves_on_demand(request.line.run, leaf.share);
         }
         trail.visit(run)
     }

@@ -7,7 +7,7 @@ use countdown_catalogue::pages::ANSWER_BYTES;
 use countdown_ledger::{Step, Steps};
 use countdown_model::limits::BATCH_LINES;
 use countdown_model::refill::{Epoch, Notice, RunStatus, Stop, Stops, Terms, Update};
-use countdown_model::{DeviceId, RunId, encode_into};
+use countdown_model::{DeviceId, RunId, ShareId, encode_into};
 use foldhash::fast::FixedState;
 
 /// An entry is closed at this size, and a larger step travels alone.
@@ -37,6 +37,8 @@ pub struct Pending {
 struct Entry {
     steps: Vec<u8>,
     stops: Stops,
+    /// The shares that it gives a new version.
+    published: Vec<ShareId>,
     bytes: usize,
     /// Advances of later entries, from credit that this one adds.
     advances: Vec<Notice>,
@@ -103,6 +105,17 @@ impl Pending {
     /// Notes a line that the step which was last pushed has stopped.
     pub fn name_in_header(&mut self, stop: Stop) {
         self.open().stops.add(stop);
+    }
+
+    /// The step which was last pushed has published a version of `share`.
+    pub fn on_publication(&mut self, share: ShareId) {
+        self.name_in_header(Stop::of_publication(share));
+        self.open().published.push(share);
+    }
+
+    /// Whether the newest version of `share` has yet to commit.
+    pub fn is_publishing(&self, share: ShareId) -> bool {
+        self.entries.iter().any(|entry| entry.published.contains(&share))
     }
 
     /// Whether nothing waits for the open entry.

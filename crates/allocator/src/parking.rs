@@ -32,6 +32,8 @@ pub struct LineRequest {
     pub is_pressed: bool,
     /// How many homes its reader says that it has.
     pub homes: u8,
+    /// Its run is close enough to the leader to gain from credit.
+    pub near: bool,
     /// Its run makes checks.
     pub checks: bool,
     /// A parked line has just had units, ahead of this one.

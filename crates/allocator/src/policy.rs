@@ -21,8 +21,9 @@ const BEYOND_CREDIT: u64 = 8;
 /// A fast reader that refills through the log needs this many units for each second of a sync: 800
 /// reads a second, for two syncs, and half as much again to work off an election.
 const LOGGED_UNITS_A_SECOND: f64 = 2_400.0;
-/// A count with less to spare gets no credit, so that its last units are never stuck with a leader.
-const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
+/// A count with less to spare would miss units that rest at the wrong peer, and earns no reserve. So
+/// its leaf relies on credit, even at a home.
+const AMPLE: u64 = 4 * WINDOW;
 
 /// What a line is to its leaf.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +32,7 @@ pub enum Visit {
     Home,
     /// The leaf reads there beside its home, so the line gets only what reads wait for.
     Side,
-    /// The leaf has no home, and may have credit.
+    /// The leaf has no home, so its spare units rest at the leader as credit.
     #[default]
     Hop,
 }
@@ -76,7 +77,7 @@ pub struct Ask {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Amounts {
     pub units: u64,
-    /// The credit that the leaf should then have, if it is busy enough for any.
+    /// The credit that the leaf should then have. What it has beyond that is left to drain.
     pub credit: u64,
 }
 
@@ -160,28 +161,47 @@ pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -
 
 pub fn allow(ask: Ask) -> Amounts {
     let needed = room(ask, ask.contended && ask.leftover).min(ask.free);
-    if ask.contended || needed < ask.need || ask.visit == Visit::Side {
+    if ask.contended || needed < ask.need {
         return Amounts { units: needed, credit: 0 };
     }
+    let spare = spare(ask, needed);
+    Amounts { units: needed + spare, credit: credit(ask, needed, spare) }
+}
 
+/// What a line gets beyond the `needed` units.
+fn spare(ask: Ask, needed: u64) -> u64 {
     // Spare units never put more of a count out on peers than stays free, so they taper to none.
     let by_count = (ask.surplus / 2).saturating_sub(needed);
     let by_run = ask.most_stocked().saturating_sub(ask.held + needed);
-    let spare = ask.want.saturating_sub(needed).min(by_count).min(by_run);
-    if ask.visit == Visit::Home {
-        return Amounts { units: needed + spare, credit: 0 };
-    }
-
-    let by_window = RESTING.saturating_sub(ask.window + needed);
-    let by_share = (RESTING / ask.lines).max(1).saturating_sub(ask.held + needed);
-    let spare = spare.min(by_window).min(by_share);
-
+    let wanted = ask.want.saturating_sub(needed).min(by_count).min(by_run);
     // Spare units that wait for the log would hold up every advance to the line behind them.
-    let advanceable =
-        ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
-    let units = needed + spare.min(advanceable.unwrap_or(spare));
-    let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
-    let most = RESTING.min(WINDOW - ask.kept_for_log);
-    let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(most) } else { 0 };
-    Amounts { units, credit }
+    let by_credit =
+        ask.advanceable.map_or(wanted, |it| it.saturating_sub(needed + CREDIT_FOR_NEEDS));
+    let most = match (ask.visit, ask.surplus >= AMPLE) {
+        (Visit::Side, _) => 0,
+        (Visit::Home, true) => wanted,
+        (Visit::Home, false) => by_credit,
+        (Visit::Hop, false) if ask.advanceable.is_some() => 0,
+        (Visit::Hop, _) => {
+            let by_window = RESTING.saturating_sub(ask.window + needed);
+            let by_share = (RESTING / ask.lines).max(1).saturating_sub(ask.held + needed);
+            by_window.min(by_share).min(by_credit)
+        }
+    };
+    wanted.min(most)
+}
+
+/// The credit that a leaf should have once a line has got these units. It never brings what is out
+/// beyond half of what the count has left, which [`most_forfeited`] relies on.
+///
+/// [`most_forfeited`]: countdown_model::limits::most_forfeited
+pub fn credit(ask: Ask, needed: u64, spare: u64) -> u64 {
+    let most_out = match ask.visit {
+        Visit::Hop => WINDOW - BEYOND_CREDIT,
+        Visit::Home | Visit::Side if ask.surplus < AMPLE => RESTING,
+        Visit::Home | Visit::Side => 0,
+    };
+    let by_window = most_out.saturating_sub(ask.window + needed + spare);
+    let by_count = (ask.surplus / 2).saturating_sub(needed + spare);
+    by_window.min(by_count).min(RESTING).min(WINDOW - ask.kept_for_log)
 }

@@ -53,6 +53,12 @@ impl Allocator {
         self.kept_for_log = policy::kept_for_log(sync);
     }
 
+    /// Takes every share for a busy one, so that a short history has advances. For tests.
+    pub fn eager(mut self) -> Self {
+        self.advancer.asks_of_a_busy_share = 0;
+        self
+    }
+
     /// Whether `run` has not ended, and is the run of the device `by`.
     pub fn knows(&self, by: DeviceId, run: RunId) -> bool {
         self.draft.ledger.run_of(by, run).is_some()

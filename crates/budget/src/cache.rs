@@ -84,6 +84,8 @@ pub struct Budget<W> {
     exchange: Exchange,
     checks: Checks,
     takes_reserves: bool,
+    /// No reader is connected.
+    is_deserted: bool,
     /// Reads that have no unit yet.
     waiting: usize,
     woken: VecDeque<(W, Taken)>,
@@ -113,6 +115,7 @@ impl<W> Budget<W> {
             exchange: Exchange::new(run, registering),
             checks: Checks::new(run, registering),
             takes_reserves: false,
+            is_deserted: false,
             waiting: 0,
             woken: VecDeque::new(),
             stats: BudgetStats::default(),
@@ -205,6 +208,11 @@ impl<W> Budget<W> {
         if let Some(&id) = self.by_leaf.get(&leaf) {
             self.change(now, id, Line::on_release);
         }
+    }
+
+    /// While no reader is connected the run sends no heartbeat, so its enrolment and idle credit end.
+    pub fn set_deserted(&mut self, is_deserted: bool) {
+        self.is_deserted = is_deserted;
     }
 
     /// A read was refused because its file has no source.
@@ -436,7 +444,10 @@ impl<W> Budget<W> {
     /// When a batch is due for what is queued, and when one is due as a probe.
     fn send_times(&self) -> [Option<Time>; 2] {
         let pacer = &self.exchange.pacer;
-        let times = [pacer.ready_at(self.urgency), pacer.probe_at(self.waiting > 0)];
+        let expects_reads =
+            self.lines.len() > self.fetching.len() && !self.is_deserted && self.closed.is_none();
+        let ready = pacer.ready_at(self.urgency).or(pacer.heartbeat_at().filter(|_| expects_reads));
+        let times = [ready, pacer.probe_at(self.waiting > 0)];
         times.map(|at| at.filter(|_| !self.ended))
     }
 
@@ -514,9 +525,11 @@ impl<W> Budget<W> {
         let Some(line) = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap) else {
             return;
         };
-        let before = line.account.totals().granted;
+        let (before, spendable) = (line.account.totals().granted, line.account.spendable());
         add(&mut line.account);
-        let reads = line.account.spendable().min(line.waiters.len() as u64);
+        // A new line's reads may have had their units already, and wait only for the terms.
+        let reads =
+            line.account.spendable().min(line.waiters.len() as u64).saturating_sub(spendable);
         if let Some(first) = line.waiters.front().filter(|_| reads > 0) {
             self.stats.on_wait_ended(via, reads, now.saturating_sub(first.since));
         }

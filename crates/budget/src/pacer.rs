@@ -25,6 +25,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A path of up to this round trip is near, and gets advances. A longer one has a batch in flight
 /// for each this much of it, and one of twenty times as much is distant.
 const NEAR: Duration = Duration::from_millis(5);
+/// The leader ends the enrolment of a run that is silent for a second.
+const HEARTBEAT: Duration = Duration::from_millis(750);
 const MAX_STREAMS: u32 = 8;
 /// Through a merger an answer takes over two round trips, and a batch costs the leader no packet. So
 /// a read waits at most one part in this many of that time for its batch to leave.
@@ -159,6 +161,11 @@ impl Pacer {
             _ => return None,
         };
         Some(self.last_sent + wait.max(gap))
+    }
+
+    /// When a run that has nothing to say must show that it lives, to keep getting advances.
+    pub fn heartbeat_at(&self) -> Option<Time> {
+        (self.is_near() && self.owed_since().is_none()).then_some(self.last_sent + HEARTBEAT)
     }
 
     /// How many reports the next batch may have.

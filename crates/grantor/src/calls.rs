@@ -7,7 +7,7 @@ use std::time::Duration;
 use countdown_ledger::unfinished;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
-use countdown_model::query::{Answer, Query, Routes};
+use countdown_model::query::{Answer, NoRoot, Query, Routes};
 use countdown_model::team::TeamCommand;
 use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::{Instant, sleep};
@@ -60,8 +60,8 @@ impl Replica {
         // A device that reaches a majority has left by now. Old routes may yet lead the others to
         // units that peers hold.
         if let (Err(Refusal::NoMajority), Some(routes)) = (&result, routes) {
-            result =
-                self.applied_routes(by, routes).await.map(Reply::Answer).ok_or(Refusal::NoMajority);
+            let pinned = self.applied_routes(by, routes).await.filter(|it| it.named.is_none());
+            result = pinned.map(|it| Reply::Answer(Answer::Routes(it))).ok_or(Refusal::NoMajority);
         }
         match result {
             Err(Refusal::NoMajority) => _ = self.core.counters.no_majority.add(1),
@@ -222,14 +222,14 @@ impl Replica {
         if matches!(query, Query::Routes { .. })
             && self.in_majority()
             && self.keeps_up()
-            && let Some(routes) = self.applied_routes(by, query.clone()).await
+            && let Some(routes) = self.newest_routes(by, query.clone()).await
         {
-            return Ok(routes);
+            return Ok(Answer::Routes(routes));
         }
         // A capability that has named a version has done so for good.
         if matches!(query, Query::NamedRoots(_))
             && let Ok(Answer::Roots(roots)) = ask().await
-            && roots.iter().all(Result::is_ok)
+            && roots.iter().all(|it| matches!(it, Ok(_) | Err(NoRoot::Ended)))
         {
             return Ok(Answer::Roots(roots));
         }
@@ -247,12 +247,22 @@ impl Replica {
         }
     }
 
-    /// Routes from what this replica has applied, if those can do. To name no peer is as good as to
-    /// refuse, and a capability that follows must not start behind.
-    async fn applied_routes(&self, by: DeviceId, query: Query) -> Option<Answer> {
-        let can_do = |it: &Routes| !it.mirrors.is_empty() && it.named.is_none();
-        let answer = self.queries.ask(by, query).await.ok()?;
-        matches!(&answer, Answer::Routes(routes) if can_do(routes)).then_some(answer)
+    /// Routes from what this replica has applied. To name no peer is as good as to refuse.
+    async fn applied_routes(&self, by: DeviceId, query: Query) -> Option<Routes> {
+        match self.queries.ask(by, query).await {
+            Ok(Answer::Routes(routes)) if !routes.mirrors.is_empty() => Some(routes),
+            _ => None,
+        }
+    }
+
+    /// The same, but a capability that follows must not start behind.
+    async fn newest_routes(&self, by: DeviceId, query: Query) -> Option<Routes> {
+        let position = self.core.applied().position;
+        let routes = self.applied_routes(by, query).await?;
+        match routes.named {
+            Some(named) => self.has_newest_since(named.share, position).await.then_some(routes),
+            None => Some(routes),
+        }
     }
 
     async fn change(&self, by: DeviceId, change: Change) -> Result<Reply, Refusal> {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use countdown_ledger::{Format, Steps};
 use countdown_model::limits::COMMAND_BYTES;
-use countdown_model::refill::Stops;
+use countdown_model::refill::{Stop, Stops};
 use countdown_upgrade::Bundle;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,14 @@ impl Proposal {
         Self::Stopping(if fits { stops } else { Stops::All }, steps)
     }
 
+    /// Whether its header leaves open that it gives some share a new version.
+    pub fn may_publish(&self) -> bool {
+        match self {
+            Self::Stopping(Stops::Lines(stops), _) => stops.iter().any(Stop::is_of_publication),
+            other => matches!(other, Self::Stopping(Stops::All, _)),
+        }
+    }
+
     pub fn steps(&self) -> Option<&Steps> {
         match self {
             Self::Steps(steps) | Self::Stopping(_, steps) => Some(steps),
@@ -93,7 +101,6 @@ impl fmt::Display for Proposal {
 #[cfg(test)]
 mod tests {
     use countdown_model::limits::FRAME_BYTES;
-    use countdown_model::refill::Stop;
 
     use super::*;
 

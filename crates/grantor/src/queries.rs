@@ -25,14 +25,14 @@ use crate::homes::Homes;
 use crate::state::State;
 
 /// Holding the state keeps entries from being applied, so a thread may do that a tenth of the time.
-const REST_AFTER_HOLDING: u32 = 9;
+const SHARE_OF_TIME: u32 = 10;
 const QUERIES_IN_A_VISIT: usize = 64;
 /// A visit to the state takes on no further query after this.
 const LONG_VISIT: Duration = Duration::from_micros(100);
-/// Timers are no finer than this.
-const MIN_REST: Duration = Duration::from_millis(1);
+/// It may run this far ahead of that share, so that only a flood of queries makes any of them wait.
+const BURST: Duration = Duration::from_millis(40);
 /// What the longest query earns. One that seems to have taken longer was paused or had no core.
-const MAX_REST: Duration = Duration::from_millis(40);
+const MAX_EARNED: Duration = Duration::from_millis(40);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
 
@@ -68,10 +68,10 @@ impl Queries {
 
     /// Like the next two, this works for as long as the replica runs.
     pub async fn look_up_records(&self, state: &RwLock<State>) {
-        let mut owed = Duration::ZERO;
+        let mut paid_until = Instant::now();
         loop {
             self.look_ups.until_any().await;
-            rest(&mut owed, self.visit(state)).await;
+            rest(&mut paid_until, self.visit(state)).await;
         }
     }
 
@@ -90,7 +90,7 @@ impl Queries {
     }
 
     pub async fn read_pages(&self, state: &RwLock<State>) {
-        let mut owed = Duration::ZERO;
+        let mut paid_until = Instant::now();
         loop {
             self.pages.until_any().await;
             // A query that comes after the copy may need a later state.
@@ -101,7 +101,7 @@ impl Queries {
                 let _ = reply.send(admitted.and_then(|()| ledger.query(by, &query)));
             }
             drop(ledger);
-            rest(&mut owed, held).await;
+            rest(&mut paid_until, held).await;
         }
     }
 
@@ -141,13 +141,13 @@ fn hold<T>(state: &RwLock<State>, work: impl FnOnce(&Ledger) -> T) -> (T, Durati
     (work(&state.ledger), started.elapsed())
 }
 
-/// Adds to the rest that is `owed` for having `held` the state, and takes that once a timer can.
-async fn rest(owed: &mut Duration, held: Duration) {
-    *owed += held * REST_AFTER_HOLDING;
-    if *owed < MIN_REST {
-        yield_now().await;
-    } else {
-        sleep(std::mem::take(owed).min(MAX_REST)).await;
+/// Books the time for which a thread has `held` the state, and rests if it has had too much.
+async fn rest(paid_until: &mut Instant, held: Duration) {
+    let now = Instant::now();
+    *paid_until = now.max(*paid_until) + (held * SHARE_OF_TIME).min(MAX_EARNED);
+    match paid_until.duration_since(now).checked_sub(BURST) {
+        Some(excess) if !excess.is_zero() => sleep(excess).await,
+        _ => yield_now().await,
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
 use crate::checks::applied::Applied;
+use crate::checks::versions::VersionRounds;
 use crate::checks::waiting::WaitingChecks;
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
@@ -50,6 +51,7 @@ pub struct Replica {
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
+    pub version_rounds: VersionRounds,
     /// Of the commands that wait for a place at the leader, by their kind.
     pub lanes: [Lanes; KINDS],
     /// While this replica leads. The link to any other leader has its own.
@@ -89,7 +91,7 @@ impl Replica {
         let state = load_state(&snapshot).await?;
         let core = Arc::new(Core {
             position: watch::Sender::new(state.position()),
-            applied: Mutex::new(Applied::of(&state)),
+            applied: Mutex::new(Applied::of(&state, state.position())),
             roster: watch::Sender::new(state.head.roster()),
             state: RwLock::new(state),
             backlog: Mutex::default(),
@@ -110,6 +112,7 @@ impl Replica {
             detector: detector.clone(),
             log: log.clone(),
             ballot: Arc::default(),
+            last_command: core.office.last_command.clone(),
         };
         let raft =
             openraft::Raft::new(members.me(), raft::config(), dialer, log.clone(), machine).await;
@@ -124,6 +127,7 @@ impl Replica {
             subscribers: Subscribers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),
+            version_rounds: VersionRounds::default(),
             lanes: Default::default(),
             places: Places::default(),
             leader: watch::Sender::new(None),

@@ -48,6 +48,8 @@ impl Replica {
         tasks.spawn_on(async move { this.send_beacons().await }, &threads.beacons);
         let this = self.clone();
         tasks.spawn_on(async move { this.run_check_rounds().await }, &threads.beacons);
+        let this = self.clone();
+        tasks.spawn_on(async move { this.run_version_rounds().await }, &threads.beacons);
         let core = self.core.clone();
         tasks.spawn_on(async move { core.office.work_off_queue().await }, &threads.batches);
         tokio::select! {

@@ -56,6 +56,8 @@ pub struct Effects {
     pub revoked: Vec<Slot>,
     /// Lines that were stopped. The header of the step's entry must name them.
     pub stopped: Vec<Stop>,
+    /// Shares that have a new version. The header of the step's entry must name them too.
+    pub published: Vec<ShareId>,
     /// Leaves whose peers should give their spare units back.
     pub recalled: Vec<Slot>,
     /// A fence went up, so leaves that have no units out were revoked without being listed.

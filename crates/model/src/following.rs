@@ -14,7 +14,7 @@ use crate::{Hash, ShareId};
 pub const NEWEST: Hash = Hash(*b"follows its share's newest root.");
 
 /// A version that a following capability names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Named {
     pub share: ShareId,
     /// Counts the share's versions from 1.

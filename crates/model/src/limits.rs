@@ -136,7 +136,7 @@ pub const LINES_HELD: usize = 1 << 21;
 
 /// The most units that one failure can waste in a job of `reads`. That is a reserve, which is at
 /// most an eighth of the job and this margin together, or else the leaf's window. A small job never
-/// fills that: a peer has units for the reads in flight, and spare ones up to half the count.
+/// fills that: a peer has units for the reads in flight, and spare ones and credit up to half the count.
 pub fn most_forfeited(reads: u64) -> u64 {
     let reserve = reads.div_ceil(FREE_PER_RESERVED - 1).min(RESERVE);
     reads.saturating_sub(1).clamp(1, WINDOW).max(reserve)

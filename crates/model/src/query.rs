@@ -639,4 +639,6 @@ pub enum NoRoot {
     Unnamed,
     /// The peer does not serve the share, though it may still hold units.
     NotAppointed,
+    /// The capability has not named it and never will, as it is revoked or forgotten.
+    Ended,
 }

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::following::Named;
 use crate::{CapId, DeviceId, Hash, LineId, RunId, Scope, ShareId};
 
 /// Names one leader's time in office: the position of the log entry that began it.
@@ -171,6 +172,9 @@ pub struct Update {
     pub booked: u64,
     pub verdict: Verdict,
     pub terms: Option<Arc<Terms>>,
+    /// With the terms of a capability that follows: a committed version that it names. That spares a
+    /// new reader's first read a question.
+    pub named: Option<Arc<Named>>,
 }
 
 /// A line whose allowance no check may renew, as a revocation, a debt or a dismissal has reached it.
@@ -216,7 +220,19 @@ pub enum Verdict {
 impl Update {
     /// An update that names no total.
     pub fn bare(cap: CapId, line: LineId, verdict: Verdict) -> Self {
-        Self { cap, line, granted: 0, allowance: 0, booked: 0, verdict, terms: None }
+        Self { cap, line, granted: 0, allowance: 0, booked: 0, verdict, terms: None, named: None }
+    }
+}
+
+impl Stop {
+    /// Marks an entry that publishes a version of `share`. No run has this id. So a round of checks
+    /// also shows whether a grantor has applied every version that was acknowledged.
+    pub fn of_publication(share: ShareId) -> Self {
+        Self { run: RunId::MAX, line: share.into() }
+    }
+
+    pub fn is_of_publication(&self) -> bool {
+        self.run == RunId::MAX
     }
 }
 

@@ -1,5 +1,6 @@
 //! Which versions the capabilities that follow have named. See [`countdown_model::following`].
 //!
+//! The leader names one version with a capability's terms, and the peer asks about any other.
 //! One question to the grantors is out at a time. A question about one following capability also
 //! asks about the others of its share that have lately read here, so a new version costs a peer
 //! about one question.
@@ -8,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use countdown_model::query::{Answer, NoRoot, Query};
-use countdown_model::refill::Terms;
+use countdown_model::refill::{Notice, Terms};
 use countdown_model::{CapId, Hash, MIN_SILENCE, Refusal, RoundTrip, ShareId};
 use countdown_wire::Group;
 use foldhash::fast::FixedState;
@@ -22,10 +23,14 @@ const MAX_ROOTS: usize = 1 << 16;
 const MAX_ASKED: usize = 1_024;
 /// A read waits no longer for the grantors' answer than for a unit.
 const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
-/// A peer rests this many times as long as its last question took, up to [`MAX_REST`], so that slow
-/// grantors get fewer. That is about what a new mirror's first fetch waits for its units anyway.
+/// After an answer that was [`LATE`], a peer rests this many times as long as that was, up to
+/// [`MAX_REST`]. So slow grantors get fewer questions.
 const REST_FACTOR: u32 = 3;
 const MAX_REST: Duration = Duration::from_millis(50);
+/// By this much beyond the quickest answer so far.
+const LATE: Duration = Duration::from_millis(10);
+/// A capability that has not read here for this long is not asked about ahead of its need.
+const RECENT: Duration = Duration::from_secs(1);
 
 /// A capability, and the number of a version of its share.
 pub type Key = (CapId, u64);
@@ -42,8 +47,8 @@ pub struct NamedVersions {
 struct State {
     /// What the grantors have confirmed.
     roots: LruCache<Key, Hash, FixedState>,
-    /// The capabilities that have lately had a unit here.
-    readers: LruCache<CapId, Series, FixedState>,
+    /// The capabilities that have lately had a unit here, and when.
+    readers: LruCache<CapId, (Series, Instant), FixedState>,
     /// Each holds a unit, which bounds them.
     waiting: Vec<(Key, Reply)>,
     /// What reads will need once they have a unit.
@@ -76,14 +81,23 @@ impl NamedVersions {
     /// The version's root, if the capability is known to have named it.
     pub fn known_root(&self, key: Key, series: Series) -> Option<Hash> {
         let state = &mut *self.state.lock();
-        state.readers.put(key.0, series);
+        state.readers.put(key.0, (series, Instant::now()));
         if state.readers.len() > MAX_ASKED {
             state.readers.pop_lru();
         }
         state.roots.get(&key).copied()
     }
 
-    /// Asks while a read waits for its unit, so that it does not wait twice.
+    /// Takes in the versions that came with terms.
+    pub fn on_notice(&self, notice: &Notice) {
+        for update in &notice.updates {
+            if let Some(named) = &update.named {
+                self.state.lock().learn((update.cap, named.number), named.root);
+            }
+        }
+    }
+
+    /// Asks while a fetch waits for its unit, so that it does not wait twice.
     pub fn expect(&self, key: Key) {
         let state = &mut *self.state.lock();
         if !state.roots.contains(&key) && state.expected.len() < MAX_ASKED {
@@ -109,6 +123,7 @@ impl NamedVersions {
 
     /// Sends the questions, for as long as the peer runs.
     pub async fn ask(&self, group: &Group) {
+        let mut quickest = Duration::MAX;
         loop {
             let (asked, askers) = self.state.lock().next_question();
             if asked.is_empty() {
@@ -126,7 +141,11 @@ impl NamedVersions {
                 }
                 // Otherwise the askers are dropped, as a refusal of this peer is none of a holder.
             }
-            sleep(MAX_REST.min(REST_FACTOR * started.elapsed())).await;
+            let took = started.elapsed();
+            quickest = quickest.min(took);
+            if took - quickest >= LATE {
+                sleep(MAX_REST.min(REST_FACTOR * (took - quickest))).await;
+            }
         }
     }
 }
@@ -141,11 +160,13 @@ impl State {
             needed.filter(|key| !self.roots.contains(key)).take(MAX_ASKED).collect();
         let mut newest = BTreeMap::<Series, u64>::new();
         for (series, number) in
-            asked.iter().filter_map(|(cap, it)| Some((self.readers.peek(cap)?, *it)))
+            asked.iter().filter_map(|(cap, it)| Some((&self.readers.peek(cap)?.0, *it)))
         {
             newest.entry(*series).and_modify(|it| *it = number.max(*it)).or_insert(number);
         }
-        let others = self.readers.iter().filter_map(|(cap, it)| Some((*cap, *newest.get(it)?)));
+        let now = Instant::now();
+        let recent = self.readers.iter().take_while(|(_, (_, at))| now < *at + RECENT);
+        let others = recent.filter_map(|(cap, (series, _))| Some((*cap, *newest.get(series)?)));
         let room = MAX_ASKED - asked.len();
         asked.extend(others.filter(|key| !self.roots.contains(key)).take(room));
         (asked.into_iter().collect(), askers)
@@ -161,7 +182,7 @@ impl State {
             not_served.extend((root == Err(NoRoot::NotAppointed)).then_some(key));
             match root {
                 Ok(root) => _ = self.roots.put(key, root),
-                // It is probably revoked, and each "no" costs the grantors a round among themselves.
+                // It is probably revoked.
                 Err(_) => _ = self.readers.pop(&key.0),
             }
         }
@@ -170,6 +191,15 @@ impl State {
             _ = reply.send(is_here.then(|| self.roots.contains(&key)).ok_or(Refusal::NotHere));
         }
         self.wake();
+        self.trim();
+    }
+
+    fn learn(&mut self, key: Key, root: Hash) {
+        self.roots.put(key, root);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
         while self.roots.len() > MAX_ROOTS {
             self.roots.pop_lru();
         }

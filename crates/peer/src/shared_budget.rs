@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::named_versions::NamedVersions;
 use crate::removals::Removals;
 use crate::session::Request;
 
@@ -117,12 +118,12 @@ impl SharedBudget {
     }
 
     /// Feeds the budget its notices and its time, and sends its batches and checks.
-    pub async fn pump(&self, mut link: RefillLink, removals: &Removals) {
+    pub async fn pump(&self, mut link: RefillLink, removals: &Removals, versions: &NamedVersions) {
         let mut timer = pin!(sleep_until(self.epoch));
         // The budget has yet to learn the path.
         let mut event = Some(RefillEvent::Moved);
         loop {
-            let wake = self.turn(event, &mut link, removals).map(|at| self.epoch + at);
+            let wake = self.turn(event, &mut link, removals, versions).map(|at| self.epoch + at);
             if let Some(wake) = wake.filter(|wake| *wake != timer.deadline()) {
                 timer.as_mut().reset(wake);
             }
@@ -140,6 +141,7 @@ impl SharedBudget {
         mut first: Option<RefillEvent>,
         link: &mut RefillLink,
         removals: &Removals,
+        versions: &NamedVersions,
     ) -> Option<Time> {
         let Locked { budget, pump_at } = &mut *self.locked.lock();
         let now = self.epoch.elapsed();
@@ -147,6 +149,7 @@ impl SharedBudget {
             match event {
                 RefillEvent::Notice(notice) => {
                     removals.on_count(notice.removals);
+                    versions.on_notice(&notice);
                     budget.handle_notice(now, notice);
                 }
                 RefillEvent::Checked(answer) => budget.handle_checked(now, answer),

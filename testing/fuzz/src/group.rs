@@ -187,7 +187,7 @@ pub fn snapshot_seeds() -> Vec<Vec<u8>> {
 impl Group {
     fn new() -> Self {
         let ledger = WORLD.ledger.clone();
-        Self { leader: Allocator::new(ledger.clone(), [9; 32]), ledger, position: EPOCH }
+        Self { leader: Allocator::new(ledger.clone(), [9; 32]).eager(), ledger, position: EPOCH }
     }
 
     fn handle(&mut self, by: u8, message: ToGrantor) -> Vec<FromGrantor> {

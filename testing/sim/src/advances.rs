@@ -16,6 +16,8 @@ pub struct Advances {
     pub epoch: Epoch,
     /// The leaves that may have had credit in each epoch.
     leaves: BTreeSet<(CapId, Epoch)>,
+    /// The last epoch in which each leaf may have been born with credit.
+    births: BTreeMap<CapId, Epoch>,
     /// Each with its last batch to the leader of that epoch.
     witnesses: BTreeMap<(PeerRun, Epoch), u64>,
     /// The first epoch in which each run is known to have been in the log.
@@ -35,6 +37,10 @@ impl Advances {
             self.witnesses.insert(key, batch.sequence);
         }
         self.leaves.extend(asks.map(|report| (report.cap, batch.epoch)));
+    }
+
+    pub fn on_issued(&mut self, leaf: CapId) {
+        self.births.insert(leaf, self.epoch);
     }
 
     pub fn on_notice(&mut self, notice: &Notice) {
@@ -68,7 +74,11 @@ impl Advances {
     /// In how many epochs the credit of `leaf` may have been forfeited.
     pub fn losses(&self, leaf: CapId, ended: &BTreeSet<PeerRun>) -> u64 {
         let epochs = self.leaves.range((leaf, 0)..(leaf, self.epoch)).map(|(_, epoch)| *epoch);
-        epochs.filter(|epoch| self.has_lost_a_witness(*epoch, ended)).count() as u64
+        let is_lost = |epoch: &Epoch| self.has_lost_a_witness(*epoch, ended);
+        let asked_in = BTreeSet::from_iter(epochs.filter(is_lost));
+        let may_be_born_in = |it: &Epoch| self.births.get(&leaf) >= Some(it) && *it < self.epoch;
+        let mut others = self.witnesses.keys().map(|it| it.1).filter(|it| !asked_in.contains(it));
+        asked_in.len() as u64 + u64::from(others.any(|it| may_be_born_in(&it) && is_lost(&it)))
     }
 
     /// A run that was superseded while its leader still led owes nothing.

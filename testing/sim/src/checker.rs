@@ -128,6 +128,7 @@ impl Checker {
     pub fn on_issued(&mut self, id: CapId, cap: Cap) {
         self.tally.count("capabilities issued", 1);
         self.issued.push(id);
+        self.advances.on_issued(id);
         if self.caps.insert(id, cap).is_some() {
             self.record(Err(format!("{id} was issued twice")));
         }

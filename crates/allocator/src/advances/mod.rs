@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hint::black_box;
 
 use countdown_ledger::{LineKey, Step};
-use countdown_model::limits::COMMAND_STEPS;
+use countdown_model::limits::{COMMAND_STEPS, WINDOW};
 use countdown_model::refill::{Advance, Batch, LineAdvance, LineTotals};
 use countdown_model::{CapId, Effort, RunId, ShareId};
 use countdown_tables::{Found, Slot};
@@ -22,6 +22,13 @@ use crate::draft::Draft;
 
 use seals::{Keys, book_claims};
 
+/// Credit outlasts this many ticks without use, which is as long as a peer keeps a leaf's terms.
+const IDLE_TICKS: u8 = 20;
+
+/// A share's first run is enrolled after this many requests for units, less one for each tick. Until
+/// then it has no credit, so a group that is seldom read forfeits nothing when it loses power.
+const ASKS_OF_A_BUSY_SHARE: u8 = 24;
+
 #[derive(Clone, Debug)]
 pub struct Advancer {
     keys: Keys,
@@ -29,20 +36,25 @@ pub struct Advancer {
     committed: u64,
     leaves: HashMap<Slot, Leaf, FixedState>,
     runs: HashMap<RunId, Run, FixedState>,
+    /// The recent requests of shares that had no run enrolled.
+    asks: BTreeMap<ShareId, u8>,
+    pub asks_of_a_busy_share: u8,
 }
 
-/// A leaf that has lately asked for units.
+/// A leaf that has credit, or had some lately.
 #[derive(Clone, Debug, Default)]
 struct Leaf {
     /// The entries that add to its credit, with their units. Older ones have committed.
     top_ups: Vec<(u64, u64)>,
-    idle: bool,
+    /// The ticks since it was last found to need credit.
+    idle: u8,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Run {
     enrolments: Vec<Enrolment>,
-    idle: bool,
+    /// It has sent no batch since the last tick.
+    is_silent: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -91,8 +103,8 @@ impl Permit<'_> {
 
 impl Advancer {
     pub fn new(secret: [u8; 32]) -> Self {
-        let (leaves, runs) = Default::default();
-        Self { keys: Keys::new(secret), committed: 0, leaves, runs }
+        let (keys, (committed, leaves, runs, asks)) = (Keys::new(secret), Default::default());
+        Self { keys, committed, leaves, runs, asks, asks_of_a_busy_share: ASKS_OF_A_BUSY_SHARE }
     }
 
     pub fn on_commit(&mut self, serial: u64) {
@@ -111,6 +123,11 @@ impl Advancer {
         self.leaves.contains_key(&leaf)
     }
 
+    /// Whether credit could be advanced to any run.
+    fn has_enrolled(draft: &Draft, leaf: Slot) -> bool {
+        draft.ledger.caps().get(leaf).is_some_and(|cap| draft.ledger.has_enrolled(cap.share))
+    }
+
     pub fn is_enrolled(&self, run: RunId, share: ShareId) -> bool {
         self.runs.get(&run).is_some_and(|run| run.enrolments.iter().any(|it| it.share == share))
     }
@@ -121,6 +138,11 @@ impl Advancer {
         let needed = newest_first
             .find(|(_, units)| later.checked_sub(*units).map(|rest| later = rest).is_none());
         needed.map(|(entry, _)| *entry)
+    }
+
+    /// Notes that the run lives. Says whether it is enrolled with this leader, and so owes no claims.
+    pub fn on_batch(&mut self, run: RunId) -> bool {
+        self.runs.get_mut(&run).map(|run| run.is_silent = false).is_some()
     }
 
     /// Books a batch's claims, and logs its sequence. A stopped run's sequence is of no more use.
@@ -138,33 +160,27 @@ impl Advancer {
         Advances { run: batch.run, sequence, entry, at_once, deferred, effort }
     }
 
-    /// Notes that an appointed run asks for units of `cap`, and enrols it if the leaf has credit.
-    /// Says whether the leaf has asked lately, and gives a permit if the run may have advances.
+    /// Enrols an appointed run that asks for units of `cap`, if its share is busy. Gives a permit if
+    /// it may have advances.
     pub fn on_ask<'a>(
         &mut self,
         draft: &mut Draft,
         advances: &'a mut Advances,
         cap: CapId,
         line: LineKey,
-    ) -> (bool, Option<Permit<'a>>) {
+    ) -> Option<Permit<'a>> {
         let LineKey { leaf: slot, run, .. } = line;
         let Advancer { leaves, runs, committed, .. } = self;
-        let (mut busy, share) = (true, draft.ledger.caps()[slot].share);
-        let watched = leaves.len();
-        let leaf = leaves.entry(slot).or_insert_with(|| {
-            busy = false;
-            Leaf::default()
-        });
-        leaf.idle = false;
-        let enrolment = runs.get_mut(&advances.run).and_then(|run| {
-            run.idle = false;
-            run.enrolments.iter_mut().find(|it| it.share == share)
-        });
-        let Some(credit) = draft.ledger.own_credit(slot) else { return (busy, None) };
+        let (share, watched) = (draft.ledger.caps()[slot].share, leaves.len());
+        let enrolment = (runs.get_mut(&advances.run))
+            .and_then(|run| run.enrolments.iter_mut().find(|it| it.share == share));
         let Some(Enrolment { entry, meets, .. }) = enrolment else {
-            self.enrol(draft, run, share);
-            return (true, None);
+            if self.is_busy(draft, share) {
+                self.enrol(draft, run, share);
+            }
+            return None;
         };
+        let (credit, leaf) = (draft.ledger.own_credit(slot)?, leaves.get_mut(&slot)?);
         let is_covered = meets.as_mut().is_none_or(|known| {
             // Then most of them are no longer busy.
             if known.len() > 2 * watched {
@@ -181,15 +197,12 @@ impl Advancer {
             })
         });
         if *entry > *committed || !is_covered {
-            return (true, None);
+            return None;
         }
         // The oldest units are the first to leave the credit.
         leaf.top_ups.retain(|(entry, _)| entry > committed);
         let pending = leaf.top_ups.iter().map(|(_, units)| units).sum();
-        (
-            true,
-            Some(Permit { advances, cap, line, committed_credit: credit.saturating_sub(pending) }),
-        )
+        Some(Permit { advances, cap, line, committed_credit: credit.saturating_sub(pending) })
     }
 
     /// Logs a grant. With a `permit`, the units that come from the credit are also advanced.
@@ -242,12 +255,23 @@ impl Advancer {
         Ok(parts.map(move |(part, lines)| seal(Advance { sequence, part, lines, seal: [0; 16] })))
     }
 
-    pub fn add_credit(&mut self, draft: &mut Draft, leaf: Slot, units: u8) {
-        draft.log(&Step::AddCredit { leaf, units });
-        let Advancer { leaves, committed, .. } = self;
-        let top_ups = &mut leaves.entry(leaf).or_default().top_ups;
-        top_ups.retain(|(entry, _)| entry > committed);
-        top_ups.push((draft.outbox.serial(), units.into()));
+    /// Raises the leaf's credit to `target`, unless an earlier leader's is still there or no run could
+    /// take any.
+    pub fn keep_credit(&mut self, draft: &mut Draft, slot: Slot, target: u64) {
+        let before = draft.ledger.own_credit(slot);
+        let may_begin =
+            || draft.ledger.caps()[slot].credit().is_none() && Self::has_enrolled(draft, slot);
+        if target == 0 || (before.is_none() && !may_begin()) {
+            return;
+        }
+        let leaf = self.leaves.entry(slot).or_default();
+        leaf.idle = 0;
+        let units = target.saturating_sub(before.unwrap_or(0)).min(WINDOW);
+        if units > 0 {
+            draft.log(&Step::AddCredit { leaf: slot, units: units as u8 });
+            leaf.top_ups.retain(|(entry, _)| *entry > self.committed);
+            leaf.top_ups.push((draft.outbox.serial(), units));
+        }
     }
 
     pub fn unenrol(&mut self, draft: &mut Draft, id: RunId) {
@@ -258,19 +282,30 @@ impl Advancer {
         }
     }
 
-    /// Ends the credit of leaves, and the enrolment of runs, that have not asked since the last call.
+    /// Ends the enrolment of runs that have been silent since the last call. Also ends credit that has
+    /// long been idle, or that no run is left to take.
     pub fn end_idle(&mut self, draft: &mut Draft) {
-        let Advancer { leaves, runs, .. } = self;
-        let leaves = leaves.extract_if(|_, leaf| std::mem::replace(&mut leaf.idle, true));
-        let runs = runs
-            .iter_mut()
-            .filter_map(|(id, run)| std::mem::replace(&mut run.idle, true).then_some(*id));
-        let (leaves, runs) =
-            (BTreeSet::from_iter(leaves.map(|it| it.0)), BTreeSet::from_iter(runs));
-        leaves.into_iter().for_each(|leaf| draft.return_credit(leaf));
-        runs.into_iter().for_each(|run| self.unenrol(draft, run));
+        self.asks.retain(|_, asks| asks.checked_sub(1).map(|fewer| *asks = fewer).is_some());
+        let silent = (self.runs.iter_mut())
+            .filter_map(|(id, run)| std::mem::replace(&mut run.is_silent, true).then_some(*id));
+        BTreeSet::from_iter(silent).into_iter().for_each(|run| self.unenrol(draft, run));
+        let idle = self.leaves.extract_if(|slot, leaf| {
+            leaf.idle += 1;
+            leaf.idle > IDLE_TICKS || !Self::has_enrolled(draft, *slot)
+        });
+        let idle = BTreeSet::from_iter(idle.map(|(slot, _)| slot));
+        idle.into_iter().for_each(|leaf| draft.return_credit(leaf));
         if !self.runs.is_empty() {
             self.keys.rotate(draft);
+        }
+    }
+
+    /// Counts a request, unless the share has a run enrolled.
+    fn is_busy(&mut self, draft: &Draft, share: ShareId) -> bool {
+        draft.ledger.has_enrolled(share) || {
+            let asks = self.asks.entry(share).or_default();
+            *asks = self.asks_of_a_busy_share.min(*asks + 1);
+            *asks == self.asks_of_a_busy_share
         }
     }
 

@@ -21,7 +21,7 @@ fn warm(peers: u8) -> World {
         world.leave();
         world.pass(200 * MS);
     }
-    assert_eq!((world.on_peers(), world.units().outstanding), (0, 48));
+    assert_eq!((world.on_peers(), world.credit()), (0, 48));
     world
 }
 

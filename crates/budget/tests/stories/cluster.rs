@@ -188,7 +188,10 @@ impl Cluster {
         match message {
             Message::Up(peer, batch) => {
                 self.claims += batch.claims.len();
-                self.grantor.reload_ledger();
+                // Most batches are heartbeats, which leave the ledger as it is.
+                if batch.confirm || !(batch.reports.is_empty() && batch.claims.is_empty()) {
+                    self.grantor.reload_ledger();
+                }
                 self.grantor.refill(peer.into(), &batch);
             }
             Message::Check(peer, check) => {

@@ -40,7 +40,7 @@ impl Grantor {
         let mut ledger = Ledger::found(GroupId([1; 16]), OWNER, name("owner"));
         ledger.begin_epoch(1);
         let (leader, log, notices) =
-            (Allocator::new(ledger.clone(), [9; 32]), VecDeque::new(), Vec::new());
+            (Allocator::new(ledger.clone(), [9; 32]).eager(), VecDeque::new(), Vec::new());
         let mut grantor =
             Self { ledger, next_tick: IDLE, leader, log, position: 1, elsewhere: [0; 2], notices };
         let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
@@ -200,7 +200,7 @@ impl Grantor {
         self.position += 1;
         self.log.clear();
         self.ledger.begin_epoch(self.position);
-        self.leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]);
+        self.leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]).eager();
     }
 
     /// The replica carries on from its own snapshot, which must pass its check. Once everything is

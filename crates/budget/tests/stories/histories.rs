@@ -99,7 +99,6 @@ impl History {
 
     fn new(seed: u64, leaders_fall: bool, has_reserves: bool) -> Self {
         let mut dice = Xoshiro256PlusPlus::seed_from_u64(seed);
-        // Only a large count gets credit.
         let counts = if leaders_fall { [250, 600, 800, 1_200] } else { [150, 250, 400, 800] };
         let count = counts[dice.random_range(..4usize)] * if has_reserves { 2 } else { 1 };
         let pooled = &[600, 200][..dice.random_range(..3usize)];
@@ -197,11 +196,13 @@ impl History {
 
     fn idle(&mut self) {
         self.cluster.pass(11_000 * MS);
-        let totals = self.cluster.grantor.ledger.totals();
-        assert_eq!((totals.lines, totals.outstanding), (0, 0), "something is left open");
+        assert_eq!(self.cluster.grantor.ledger.totals().lines, 0, "a line is left open");
         // A peer asks for word of the last commit only when it is about to forget the line.
         self.cluster.pass(10_000 * MS);
         assert!(self.cluster.runs.iter().all(|run| run.budget.is_settled()));
+        // It then falls silent, which ends its enrolment and the credit.
+        self.cluster.pass(3_000 * MS);
+        assert_eq!(self.cluster.grantor.ledger.totals().outstanding, 0, "credit is left");
     }
 
     /// One peer can spend all that is left under the root, though the holder keeps every line warm.

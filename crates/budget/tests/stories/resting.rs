@@ -31,18 +31,16 @@ fn waited(world: &World) -> usize {
 fn a_reader_that_stays_waits_only_at_first_and_has_no_credit() {
     let mut world = world();
     bursts(&mut world, 0, 5 * MS, 1_000);
-    world.pass(PAUSED);
-    assert_eq!(waited(&world), 8);
-    assert_eq!((world.on_peers(), world.units().outstanding), (48, 48));
+    assert_eq!((waited(&world), world.credit()), (8, 0));
     let stats = world.peers[0].budget.stats();
-    assert!(stats.advances == 0 && stats.refills <= 4_000 / 12 + 3, "{stats:?}");
+    assert!(stats.advances <= 5 && stats.refills <= 4_000 / 12 + 3, "{stats:?}");
 }
 
 #[test]
 fn a_light_reader_waits_for_its_first_burst_alone_and_reports_when_it_pauses() {
     let mut world = world();
     bursts(&mut world, 0, 500 * MS, 30);
-    assert!(world.peers[0].budget.stats().batches <= 120 / 12 + 4);
+    assert!(world.peers[0].budget.stats().reports <= 120 / 12 + 4);
     for burst in 31..=40 {
         bursts(&mut world, 0, PAUSED, 1);
         assert_eq!(world.units().served, 4 * burst);
@@ -65,18 +63,52 @@ fn a_second_peer_carries_a_fast_reader_while_the_first_is_frozen() {
 }
 
 #[test]
-fn a_stray_read_brings_no_credit_and_a_leaf_that_stops_hopping_loses_its_credit() {
+fn a_leaf_has_credit_from_its_first_read_until_it_is_busy_at_one_peer() {
     let mut world = world();
-    let visit = |world: &mut World, peer| {
+    for peer in [0, 1, 0, 1, 0] {
         world.leave();
-        bursts(world, peer, 20 * MS, 5);
-        world.units().outstanding - world.on_peers()
-    };
-    assert_eq!([0, 1, 0].map(|peer| visit(&mut world, peer)), [0; 3]);
-    assert!([1, 0].map(|peer| visit(&mut world, peer)).iter().all(|credit| *credit > 0));
-    bursts(&mut world, 0, IDLE / 90, 100);
-    world.pass(PAUSED);
-    assert_eq!((world.on_peers(), world.units().outstanding), (48, 48));
+        bursts(&mut world, peer, 20 * MS, 5);
+        assert!(world.credit() > 0);
+    }
+    bursts(&mut world, 0, 20 * MS, 150);
+    assert_eq!(world.credit(), 0);
+    assert!(world.on_peers() > 48 - 12);
+}
+
+#[test]
+fn a_light_reader_that_moves_about_waits_for_no_commit() {
+    let mut world = world();
+    for turn in 0..2 {
+        bursts(&mut world, turn, 50 * MS, 1);
+    }
+    world.results.clear();
+    for turn in 0..10 {
+        world.leave();
+        bursts(&mut world, turn % 2, Duration::from_secs(8), 1);
+    }
+    assert!(world.results.iter().all(|result| result.as_ref().is_ok_and(|it| *it <= 2 * MS)));
+}
+
+#[test]
+fn credit_returns_soon_after_the_last_reader_has_hung_up() {
+    let mut world = world();
+    bursts(&mut world, 0, 50 * MS, 1);
+    world.leave();
+    world.pass(2 * IDLE);
+    assert_eq!(world.credit(), 48);
+    world.peers[0].budget.set_deserted(true);
+    world.pass(IDLE + 20 * MS);
+    assert_eq!(world.credit(), 0);
+}
+
+#[test]
+fn a_new_job_with_a_tight_count_waits_for_no_commit() {
+    let mut world = world();
+    (0..2).for_each(|peer| bursts(&mut world, peer, 50 * MS, 1));
+    world.results.clear();
+    world.another_leaf(40);
+    (0..8).for_each(|turn| bursts(&mut world, turn % 2, 30 * MS, 1));
+    assert_eq!(world.results, vec![Ok(2 * MS); 32]);
 }
 
 #[test]
@@ -85,6 +117,7 @@ fn reads_beside_the_home_wait_for_one_refill_and_leave_it_its_units() {
     world.commit_time = Some(6 * MS);
     bursts(&mut world, 0, 5 * MS, 20);
     let waited_at_home = world.peers[0].budget.stats().waited;
+    let advances = world.peers[0].budget.stats().advances;
     world.results.clear();
     for turn in 0..300 {
         // Now and then there are more than the home leaves units for.
@@ -94,8 +127,8 @@ fn reads_beside_the_home_wait_for_one_refill_and_leave_it_its_units() {
     world.pass(100 * MS);
     assert_eq!(world.peers[0].budget.stats().waited, waited_at_home);
     assert!(world.results.iter().all(|result| result.as_ref().is_ok_and(|it| *it < 20 * MS)));
-    assert!(world.peers.iter().all(|peer| peer.budget.stats().advances == 0));
-    assert_eq!(world.units().outstanding, world.peers[0].budget.holding());
+    assert_eq!(world.peers.iter().map(|it| it.budget.stats().advances).sum::<u64>(), advances);
+    assert_eq!((world.units().outstanding, world.credit()), (world.peers[0].budget.holding(), 0));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use countdown_model::{Refusal, RunId};
 use crate::grantor::Grantor;
 
 pub const MS: Duration = Duration::from_millis(1);
-/// The leader has given back an idle leaf's credit after this long.
+/// The leader has ended a silent run's enrolment after this long.
 pub const IDLE: Duration = Duration::from_secs(2);
 /// An idle line has reported after the first of these, and given back its units after the second.
 pub const PAUSED: Duration = Duration::from_millis(1_270);
@@ -186,11 +186,18 @@ impl World {
         self.results.iter().filter(|result| result.is_ok()).count()
     }
 
+    /// The present leader's credit counts as free here. See [`Self::credit`].
     pub fn units(&self) -> Units {
-        self.grantor.units(self.leaf.cap)
+        let (units, credit) = (self.grantor.units(self.leaf.cap), self.credit());
+        Units { free: units.free + credit, outstanding: units.outstanding - credit, ..units }
     }
 
     /// The outstanding units, less the leader's credit.
+    pub fn credit(&self) -> u64 {
+        let ledger = &self.grantor.ledger;
+        ledger.own_credit(ledger.caps().slot(self.leaf.cap).unwrap()).unwrap_or(0)
+    }
+
     pub fn on_peers(&self) -> u64 {
         self.grantor.on_lines(self.leaf.cap)
     }

@@ -13,6 +13,9 @@ use crate::state::State;
 /// All as of one position, which is the base of a round.
 pub struct Applied {
     pub position: Position,
+    /// No entry after this one has published a version. The highest position while entries of an
+    /// earlier release may follow, as their headers do not say.
+    pub published_at: Position,
     pub voters: Vec<DeviceId>,
     pub roster: Roster,
     pub admissions: Admissions,
@@ -21,9 +24,12 @@ pub struct Applied {
 }
 
 impl Applied {
-    pub fn of(state: &State) -> Arc<Self> {
+    /// `published_at` is the state's own position, unless more is known.
+    pub fn of(state: &State, published_at: Position) -> Arc<Self> {
+        let is_old = !state.ledger.is_upgraded() || state.ledger.replays_format8();
         Arc::new(Self {
             position: state.position(),
+            published_at: if is_old { Position::MAX } else { published_at.min(state.position()) },
             voters: state.head.membership.voter_ids().collect(),
             roster: state.head.roster(),
             admissions: state.ledger.admissions(),

@@ -9,4 +9,5 @@ pub mod applied;
 mod pacing;
 mod rounds;
 pub mod rule;
+pub mod versions;
 pub mod waiting;

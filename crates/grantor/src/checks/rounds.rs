@@ -46,13 +46,17 @@ impl Replica {
 
     async fn answer_after_round(&self, checks: Vec<Asked>) {
         self.core.counters.check_rounds.add(1);
-        let (base, limit) = (self.core.applied(), self.members.round_trip() + LATE);
-        let later = timeout(limit, self.ask_voters(&base)).await.ok().flatten();
+        let base = self.core.applied();
+        let later = self.round(&base).await;
         let (gap, mut wakeups) = (self.checks.gap(), Wakeups::default());
         for asked in &checks {
             let answer = |later| base.answer(asked.device, asked.check.run, later);
             self.send_answer(asked, later.as_ref().and_then(answer), gap, &mut wakeups);
         }
+    }
+
+    pub(super) async fn round(&self, base: &Applied) -> Option<MajorityStops> {
+        timeout(self.members.round_trip() + LATE, self.ask_voters(base)).await.ok().flatten()
     }
 
     async fn ask_voters(&self, base: &Applied) -> Option<MajorityStops> {

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use countdown_model::refill::Stops;
+use countdown_model::refill::{Stop, Stops};
 use countdown_model::{DeviceId, LineId, Position, RunId};
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,10 @@ impl<'a> Round<'a> {
 }
 
 impl MajorityStops {
+    pub fn has(&self, Stop { run, line }: Stop) -> bool {
+        self.0.get(&run).is_some_and(|lines| lines.contains(&line))
+    }
+
     /// The answer to a check of `run`. `applied` are its stopped lines in the ledger at the base.
     pub fn answer(&self, run: RunId, applied: impl IntoIterator<Item = LineId>) -> Vec<LineId> {
         let mut lines = self.0.get(&run).cloned().unwrap_or_default();
@@ -122,8 +126,6 @@ impl MajorityStops {
 
 #[cfg(test)]
 mod tests {
-    use countdown_model::refill::Stop;
-
     use super::*;
 
     const VOTERS: [DeviceId; 3] = [DeviceId([0; 32]), DeviceId([1; 32]), DeviceId([2; 32])];

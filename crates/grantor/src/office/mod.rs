@@ -17,7 +17,7 @@ mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_allocator::Allocator;
@@ -72,6 +72,8 @@ pub struct Office {
     batch_bytes: AtomicUsize,
     /// See [`Self::hold`]. Written and read in the same way.
     hold_us: AtomicUsize,
+    /// The position that the latest command will have, unless the members change first.
+    pub last_command: Arc<AtomicU64>,
     intake: Intake,
     /// Where commands line up for room, by their kind.
     turns: [(Lanes, tokio::sync::Mutex<()>); KINDS],
@@ -141,6 +143,7 @@ impl Office {
             progress,
             batch_bytes,
             hold_us: AtomicUsize::new(0),
+            last_command: Arc::default(),
             intake: Intake::default(),
             turns: Default::default(),
             clock,
@@ -238,6 +241,8 @@ impl Office {
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };
             tenure.burdens.add(payer, burden);
+            let ahead = serial - (tenure.sent - tenure.pace.in_flight());
+            self.last_command.store(tenure.position + ahead, Relaxed);
             tenure.commands.push_back(Uncommitted { serial, payer, burden, result, reply });
             self.counters.commands.add(1);
         })?;

@@ -79,6 +79,10 @@ impl EntryPacer {
         }
     }
 
+    pub fn in_flight(&self) -> u64 {
+        self.in_flight.len() as u64
+    }
+
     pub fn on_send(&mut self, now: Instant) {
         self.in_flight.push_back(now);
         self.last_sent = Some(now);

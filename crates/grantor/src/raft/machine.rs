@@ -87,7 +87,8 @@ impl Core {
         if let Some(Proposal::Epoch { token, .. }) = proposal {
             self.office.on_epoch(*token, &state.ledger);
         }
-        self.publish(&state);
+        let may_publish = proposal.is_some_and(Proposal::may_publish);
+        self.publish(&state, if may_publish { position } else { self.applied().published_at });
         drop(state);
         if matches!(entry.payload, EntryPayload::Membership(_)) {
             self.publish_roster();
@@ -103,7 +104,7 @@ impl Core {
     fn skip_to(&self, state: State) {
         let mut current = self.state.write();
         discard(std::mem::replace(&mut *current, state));
-        self.publish(&current);
+        self.publish(&current, current.position());
         drop(current);
         self.office.resign();
         self.office.attached.break_all();
@@ -112,8 +113,8 @@ impl Core {
         self.counters.snapshots_received.add(1);
     }
 
-    fn publish(&self, state: &State) {
-        let applied = Applied::of(state);
+    fn publish(&self, state: &State, published_at: Position) {
+        let applied = Applied::of(state, published_at);
         *self.applied.lock() = applied;
         self.position.send_replace(state.position());
     }

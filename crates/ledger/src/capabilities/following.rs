@@ -11,7 +11,7 @@ use countdown_model::following::{NEWEST, Named};
 use countdown_model::limits::{FOLLOWED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::NoRoot;
 use countdown_model::{CapId, DeviceId, Hash, Refusal, ShareId};
-use countdown_tables::{DeviceRef, Slot};
+use countdown_tables::{DeviceRef, Found, Slot};
 
 use crate::state::Ledger;
 
@@ -49,7 +49,7 @@ impl Ledger {
     }
 
     /// The latest version that `slot` names. `None` if it is pinned.
-    pub(crate) fn named(&self, slot: Slot) -> Option<Named> {
+    pub fn named(&self, slot: Slot) -> Option<Named> {
         let cap = Some(&self.caps[slot]).filter(|cap| cap.follows())?;
         let Following { histories, frozen } = &self.following;
         if let Some(last) = frozen.get(&slot) {
@@ -70,14 +70,19 @@ impl Ledger {
             return Err(Refusal::over_limit("capabilities in one question", PAGE_ROWS));
         }
         let root = |&(cap, number)| {
-            let slot = self.caps.slot(cap).map_err(|_| NoRoot::Unnamed)?;
+            let slot = match self.caps.find(cap) {
+                Found::At(slot) => slot,
+                Found::Removed => return Err(NoRoot::Ended),
+                Found::NeverIssued => return Err(NoRoot::Unnamed),
+            };
             let share = Some(self.caps[slot].share).filter(|it| self.answers_for(*it, peer));
             let share = share.ok_or(NoRoot::NotAppointed)?;
             let root = match self.caps[slot].fetches() {
                 true => self.live_root(share, number),
                 false => self.named_root(slot, number),
             };
-            root.ok_or(NoRoot::Unnamed)
+            let has_ended = self.caps[slot].follows() && self.caps.is_revoked(slot);
+            root.ok_or(if has_ended { NoRoot::Ended } else { NoRoot::Unnamed })
         };
         Ok(asked.iter().map(root).collect())
     }

@@ -37,6 +37,7 @@ impl Ledger {
         let had_ended = self.is_ended(share);
         self.resume_if_ended(call, share);
         self.extend_history(share);
+        call.effects.published.push(share);
         if had_ended {
             self.resumed.0.insert(share, self.newest_number(share));
         }

@@ -3,15 +3,16 @@
 use countdown_catalogue::audit::Trail;
 use countdown_catalogue::devices::Devices;
 use countdown_counts::Caps;
-use countdown_model::command::{Command, Issue};
+use countdown_model::command::{Command, Done, Issue};
 use countdown_model::limits::WINDOW;
 use countdown_model::team::TeamCommand;
-use countdown_model::{Position, Refusal};
+use countdown_model::{CapId, Position, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Slot, Table};
 
 use crate::state::Ledger;
 use crate::state::runs::Run;
 use crate::steps::Request;
+use crate::units::credit::within;
 
 impl Ledger {
     #[inline]
@@ -42,6 +43,37 @@ impl Ledger {
     pub fn credited_leaves(&self) -> impl Iterator<Item = Slot> {
         let own = self.credits.leaves.iter().filter(|(_, epoch, _)| *epoch >= self.epoch());
         own.map(|(.., leaf)| *leaf)
+    }
+
+    /// Whether any run is enrolled for the share with the present leader.
+    pub fn has_enrolled(&self, share: ShareId) -> bool {
+        within(&self.credits.enrolled, share, self.epoch()).next().is_some()
+    }
+
+    pub fn serves_on_demand(&self, run: Slot, share: ShareId) -> bool {
+        self.on_demand.by_peer.contains(&(self.runs[run].device, share))
+    }
+
+    /// The capabilities that a request with this `result` has issued, renewed or confirmed, unless
+    /// those are more than `most`.
+    pub fn made_usable_by(
+        &self,
+        request: &Request,
+        result: &Result<Done, Refusal>,
+        most: usize,
+    ) -> Vec<Slot> {
+        let slots = |ids: &[CapId]| {
+            Vec::from_iter(ids.iter().take(most + 1).filter_map(|id| self.caps.slot(*id).ok()))
+        };
+        let made = match (&request.command, result, self.member(request.by)) {
+            (_, Ok(Done::Issued(ids)), _) => slots(ids),
+            (_, Ok(Done::Renewed { cap, .. }), _) => slots(&[*cap]),
+            (Command::ConfirmRequest { request: name }, Ok(_), Ok(by)) => {
+                self.issued_by_request.of(by, name.0.get()).take(most + 1).collect()
+            }
+            _ => Vec::new(),
+        };
+        if made.len() <= most { made } else { Vec::new() }
     }
 
     /// The counts from which the request would set units aside, and how many of each.

@@ -122,7 +122,7 @@ impl Ledger {
             named,
             is_revoked: self.caps.is_revoked(slot),
             may_refill_early: holder == by
-                && self.caps[slot].window() == 0
+                && self.caps[slot].lines().is_empty()
                 && self.reads_left(slot) >= AMPLE_READS,
             share,
             held: self.held.clone(),

@@ -1,6 +1,8 @@
 //! Credit, the advances that a leader makes from it, and what becomes of both when the leader falls.
 
-use countdown_model::command::{Command, Done, Issue, Receipt, Version};
+use countdown_model::command::{
+    Command, Done, Issue, PROVISIONAL, Receipt, RequestId, RequestName, Version,
+};
 use countdown_model::query::CapState;
 use countdown_model::refill::Verdict::*;
 use countdown_model::refill::{Batch, LineTotals, Notice, Report};
@@ -97,12 +99,12 @@ pub fn holdings(receipt: &Receipt) -> Vec<(&str, u64)> {
 fn an_advance_needs_committed_credit_and_a_committed_enrolment() {
     let mut world = World::new();
     let (cap, mut peer) = (world.grant("ann", 1_000), world.near("p0"));
-    // The second request adds credit, and the third enrols the run.
-    for _ in 0..2 {
-        peer.give_back(cap);
-        assert_eq!(world.refill_near(&mut peer, cap, 1), 0);
-    }
-    assert_eq!(world.show(cap).units.outstanding, 1 + 48);
+    // A leaf has its credit from the first request, for which p1 is enrolled.
+    let mut first = world.near("p1");
+    assert_eq!([1, 2].map(|more| world.ask_for(&mut first, cap, more)), [0, 0]);
+    assert!(first.advances.is_empty());
+    world.commit();
+    assert_eq!(world.show(cap).units.outstanding, 2 + 48);
     for more in [1, 2] {
         world.ask_for(&mut peer, cap, more);
         assert!(peer.advances.is_empty());
@@ -127,15 +129,84 @@ fn without_a_commit_a_leader_advances_its_credit_and_no_more() {
 }
 
 #[test]
-fn a_far_run_and_a_small_count_get_no_advance_and_tie_up_no_credit() {
+fn a_far_run_gets_no_advance_and_ties_up_no_credit() {
     let mut world = World::new();
-    let (ample, small) = (world.grant("ann", 1_000), world.grant("ann", 255));
-    let mut peer = world.warm_up("p0", small);
-    assert_eq!(world.refill_near(&mut peer, small, 1), 0);
+    let cap = world.grant("ann", 1_000);
     for served in 0..4 {
-        assert_eq!(world.refill("p1", report(ample, served, 0, served + 1)), (served + 1, Open));
+        assert_eq!(world.refill("p1", report(cap, served, 0, served + 1)), (served + 1, Open));
     }
-    assert_eq!([ample, small].map(|cap| world.show(cap).units.outstanding), [1, 1]);
+    assert_eq!(world.show(cap).units.outstanding, 1);
+}
+
+#[test]
+fn a_new_leaf_has_credit_up_to_half_its_count_once_its_own_entry_has_committed() {
+    let (mut world, parent, [mut peer, _]) = busy();
+    for (count, credit) in [(1, 0), (3, 1), (40, 20), (500, 48)] {
+        let cap = world.delegate(parent, "bob", count, false);
+        assert_eq!(world.units(cap), [count - credit, credit, 0, 0]);
+        assert_eq!(world.ask_for(&mut peer, cap, credit), credit);
+    }
+    let command = Command::Delegate { parent, issue: issue(&["bob"], 40), pooled: false };
+    let (_, Ok(Done::Issued(ids))) = world.submit("ann", world.next_request(), command) else {
+        panic!("nothing was issued")
+    };
+    assert_eq!(world.ask_for(&mut peer, ids[0], 1), 0);
+}
+
+#[test]
+fn a_loan_has_credit_only_from_its_confirmation() {
+    let (mut world, parent, [mut peer, _]) = busy();
+    let request = RequestName::from_random(7);
+    let id = RequestId { floor: world.position, nonce: request.0.get() | PROVISIONAL };
+    let command = Command::Delegate { parent, issue: issue(&["bob"], 40), pooled: false };
+    let Ok(Done::Issued(ids)) = world.send("ann", id, &command) else { panic!("no loan") };
+    assert_eq!(world.units(ids[0]), [40, 0, 0, 0]);
+    world.ok("ann", Command::ConfirmRequest { request });
+    assert_eq!(world.ask_for(&mut peer, ids[0], 20), 20);
+}
+
+#[test]
+fn pooled_and_bulk_grants_and_those_of_a_share_that_nobody_reads_start_with_no_credit() {
+    let (mut world, parent, _) = busy();
+    let pooled = world.delegate(parent, "bob", 500, true);
+    let bulk = world.issued("owner", grant(issue(&["bob"; 17], 500)))[0];
+    (0..2).for_each(|_| world.leader.release_idle(&mut world.out));
+    let quiet = world.grant("ann", 500);
+    assert_eq!([pooled, bulk, quiet].map(|cap| world.units(cap)), [[500, 0, 0, 0]; 3]);
+}
+
+#[test]
+fn a_share_that_is_seldom_read_has_no_credit() {
+    let mut world = World::new();
+    world.elect();
+    world.leader = countdown_allocator::Allocator::new(world.ledger.clone(), [1; 32]);
+    let (cap, mut peer) = (world.grant("ann", 1_000), world.near("p0"));
+    let mut read = |world: &mut World| {
+        let early = world.refill_near(&mut peer, cap, 1);
+        peer.serve(cap, 1);
+        early
+    };
+    for _ in 0..50 {
+        assert_eq!((read(&mut world), world.units(cap)[1]), (0, 1));
+        world.leader.release_idle(&mut world.out);
+    }
+    assert_eq!((0..25).map(|_| read(&mut world)).sum::<u64>(), 1);
+}
+
+#[test]
+fn a_heartbeat_keeps_a_run_enrolled_with_no_commit_and_idle_credit_still_returns() {
+    let (mut world, cap, [mut peer, _]) = busy();
+    for tick in 1..=21 {
+        assert_eq!(world.units(cap), [952, 48, 0, 0], "before tick {tick}");
+        let heartbeat = peer.batch(Vec::new());
+        world.tell(&mut peer, &heartbeat);
+        assert!(!world.leader.has_entry());
+        world.leader.release_idle(&mut world.out);
+        world.commit();
+    }
+    assert_eq!(world.units(cap), [1_000, 0, 0, 0]);
+    let next = world.grant("ann", 1_000);
+    assert_eq!(world.ask_for(&mut peer, next, 5), 5);
 }
 
 #[test]

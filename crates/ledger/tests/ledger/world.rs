@@ -113,7 +113,7 @@ impl World {
     pub fn on(mut ledger: Ledger) -> Self {
         ledger.begin_epoch(1);
         let (leader, (uncommitted, stops, out, runs)) =
-            (Allocator::new(ledger.clone(), [9; 32]), <_>::default());
+            (Allocator::new(ledger.clone(), [9; 32]).eager(), <_>::default());
         Self {
             leader,
             ledger,
@@ -170,7 +170,7 @@ impl World {
         self.propose();
         self.position += 1;
         self.ledger.begin_epoch(self.position);
-        let leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]);
+        let leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]).eager();
         let deposed = std::mem::replace(&mut self.leader, leader);
         self.uncommitted.drain(..).for_each(|steps| self.ledger.replay(&steps).unwrap());
         self.check();
@@ -319,7 +319,7 @@ impl World {
                 updates.clone().next_back().map_or(Verdict::Open, |update| update.verdict);
             let newest = updates.clone().max_by_key(|it| it.granted);
             let (allowance, booked) = newest.map_or((0, 0), |it| (it.allowance, it.booked));
-            Update { cap, line, granted, allowance, booked, verdict, terms }
+            Update { cap, line, granted, allowance, booked, verdict, terms, named: None }
         };
         Notice { updates: batch.reports.iter().map(sum).collect(), ..answer }
     }

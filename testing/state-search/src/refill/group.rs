@@ -125,7 +125,7 @@ impl Group {
 
 fn elect(ledger: &mut Ledger) -> Allocator {
     ledger.begin_epoch(ledger.epoch() + 1);
-    Allocator::new(ledger.clone(), [9; 32])
+    Allocator::new(ledger.clone(), [9; 32]).eager()
 }
 
 impl fmt::Debug for Group {

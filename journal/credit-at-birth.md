@@ -1,0 +1,55 @@
+# Credit at birth
+
+## The problem
+
+The main number was far off as soon as jobs came and went. `scenarios/speed/short-jobs.toml` starts and ends 500 jobs a second, with tight counts that follow their share. At 94fd577d, 57% of its reads waited for a commit. Credit was only for a leaf that had moved three times, had asked twice in two seconds, and had 256 units to spare.
+
+## The least that a first read needs
+
+| Step | Commits | Round trips | Why it cannot go |
+|---|---|---|---|
+| `delegate` | 1, or 2 with its confirmation | 3 | The sender's grantor, the leader, and a majority |
+| Routes | | 1 | The root must come from a grantor |
+| The same if it follows | | 1 more | Only a majority knows that no version is newer |
+| The request and its reply | | 1 | A dial adds 2, beside the refill |
+| Units | | 1 | The reader picks its peer, so the units cannot be there beforehand |
+
+Before, units added a commit, a following capability's routes up to another sync, and its version a question.
+
+## The rule
+
+**While a share is busy, what a leaf may have out and no peer holds is credit.**
+
+- It is there from the entry that makes the leaf usable: its issue, confirmation or renewal.
+- Any near, enrolled peer is answered from it, at a home too.
+- It is at most half of what the count has left, together with all that peers hold.
+- It ends with a reserve, drains at a home with an ample count, and returns after 20 idle seconds.
+
+The threshold of 256 units, the second request, and a new leaf's first moves through the log are gone. None of the four ways to get units went: a busy home still needs resting units and reserves, and a distant peer the log.
+
+Keeping enrolments for 20 s too would have let a peer that died long before the leader hold up every leaf. So a peer that has readers sends an empty batch every 750 ms, which costs no commit. A silent one is still out after one or two seconds.
+
+**`--passes` needs no more.** Its margin is the job's reads less one, up to 64. Half of that count is exactly the margin, and credit and lines together are within 64. An exact `--reads` can now lose half of a count under 96 if the leader and any enrolled peer die together.
+
+## Versions
+
+| Wait | Cause | Change |
+|---|---|---|
+| A following capability's routes | Raft's round for a linearizable read. A voter answers it only once its disk has flushed | A round of checks. A publishing entry names a stop of its own in its header, so the rule and its model apply unchanged |
+| The peer's question about the version | One for each new job at each peer, with a rest between | The terms carry a committed version |
+| The same after a publication | The peer asked about 1,024 past readers. A revoked one's "no" made the grantor catch up and answer twice | Only the last second's readers, and that "no" is final |
+| Any look-up | The thread's debt of rest never decayed, so it slept for a timer's tick after each 0.1 ms of work | It rests only when it is 40 ms ahead of its tenth of the time |
+| Word of a commit | The leader held it for the next append | Not while a command waits for it |
+
+These were measured only together.
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|---|---|---|
+| `show` can count the leader's credit as free, so that nobody sees the change | The simulation: a count of 22 showed 22 free with 11 served | It is outstanding, as it was |
+| Every share can have credit from its first read | A test that kills every process. Counts of 10 that nobody was reading lost units. Another was served without a majority, as the window allows | A share needs 24 requests, less one a second. Credit ends soon after the last reader hangs up |
+| Credit can be half of what is left after the request | The story of a job with one failure's margin ran out | The request is within that half |
+| A home with a tight count can take half of the credit as spare units | 4.5% of reads on on-demand mirrors waited for a commit | It takes only what is beyond 24, as a hopping leaf does |
+
+All of a small count as credit was rejected on paper. The last burst of an exact count would not wait, but one power cut could take the whole count.
