@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::command::Command;
+use countdown_model::distance::Millis;
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, GroupId, Position, Refusal, Release, RunId, limits};
@@ -76,6 +77,8 @@ pub async fn serve(
                 watches_leader: None,
                 runs: VecDeque::new(),
                 is_seated: false,
+                distance: None,
+                told_majority: None,
                 invitation: None,
                 follows: BTreeSet::new(),
                 calls: FuturesUnordered::new(),
@@ -164,6 +167,10 @@ struct Session<'a> {
     runs: VecDeque<RunId>,
     /// One of them was sent to a merger, so the connection is in use although it only pings.
     is_seated: bool,
+    /// What the device has said of its distance, until the group knows the device.
+    distance: Option<Millis>,
+    /// What it was last told of the distance to a majority, once it has made a check.
+    told_majority: Option<Millis>,
     /// The secret that it last asked to join with.
     invitation: Option<[u8; 32]>,
     /// The capabilities whose new versions it is sent, which is a use too.
@@ -215,6 +222,9 @@ impl<'a> Session<'a> {
             is_known = is_known || self.is_known();
             let open_calls = if is_known { OPEN_CALLS } else { STRANGER_CALLS };
             if is_known {
+                if let Some(distance) = self.distance.take() {
+                    replica.queries.distances.set(self.device, distance);
+                }
                 reader.set_limit(limits::FRAME_BYTES);
             }
             allowance.set_unsent(writer.pending() + self.answered_bytes);
@@ -287,6 +297,9 @@ impl<'a> Session<'a> {
                 (self.is_seated || !self.follows.is_empty()).then(|| self.slot.on_work());
                 let (in_majority, in_step) = (replica.in_majority(), replica.is_in_step());
                 let leader = *replica.leader.borrow();
+                if self.told_majority.is_some() {
+                    self.tell_majority_distance(writer)?;
+                }
                 self.send(writer, &FromGrantor::Pong { in_majority, in_step, leader })?;
             }
             Ok(ToGrantor::WatchLeader) => {
@@ -309,9 +322,13 @@ impl<'a> Session<'a> {
             }
             Ok(ToGrantor::Check(check)) => {
                 self.slot.on_work();
+                if self.told_majority.is_none() {
+                    self.tell_majority_distance(writer)?;
+                }
                 replica.check(Asked { device: self.device, check, outbox: self.outbox.clone() });
             }
             Ok(ToGrantor::Serving) => replica.queries.homes.add(self.device, &self.outbox),
+            Ok(ToGrantor::Distance(distance)) => self.distance = Some(distance),
             Ok(ToGrantor::Unfollow(cap)) => {
                 self.follows.remove(&cap);
                 replica.subscribers.remove(cap, &self.outbox);
@@ -351,6 +368,18 @@ impl<'a> Session<'a> {
             Err(refusal) => return Ok(Err(refusal)),
         }
         Ok(Ok(()))
+    }
+
+    /// Sends it only if it has changed. A grantor with no majority declines checks, which says more.
+    fn tell_majority_distance(&mut self, writer: &mut FrameWriter) -> io::Result<()> {
+        let told = *self.told_majority.get_or_insert_default();
+        let Some(news) =
+            self.replica.majority_distance().map(Millis::from).filter(|it| *it != told)
+        else {
+            return Ok(());
+        };
+        self.told_majority = Some(news);
+        self.send(writer, &FromGrantor::MajorityDistance(news))
     }
 
     fn send(&mut self, writer: &mut FrameWriter, message: &FromGrantor) -> io::Result<()> {

@@ -21,6 +21,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
+use crate::distances::Distances;
 use crate::homes::Homes;
 use crate::state::State;
 
@@ -43,6 +44,7 @@ pub struct Queries {
     searches: Queue<(RouteTable, SharePath, Breadth)>,
     pages: Queue<Query>,
     pub homes: Homes,
+    pub distances: Distances,
     pub surveys: crate::surveys::Surveys,
 }
 
@@ -79,9 +81,9 @@ impl Queries {
     pub async fn search_routes(&self) {
         loop {
             self.searches.until_any().await;
-            if let Some((_, ((table, path, breadth), reply))) = self.searches.pop() {
+            if let Some((by, ((table, path, breadth), reply))) = self.searches.pop() {
                 let tells_home = breadth == Breadth::First && table.may_refill_early;
-                let routes = table.routes(&path, breadth);
+                let routes = table.routes_by(&path, breadth, &self.distances.from(by));
                 tells_home.then(|| self.homes.expect(&routes));
                 let _ = reply.send(Ok(Answer::Routes(routes)));
             }

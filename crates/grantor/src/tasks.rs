@@ -29,6 +29,7 @@ impl Replica {
         spawn!(|this| this.campaign_when_leaderless());
         spawn!(|this| this.give_way_while_behind());
         spawn!(|this| this.give_way_while_disk_lags());
+        spawn!(|this| this.give_way_while_far());
         spawn!(|this| this.hold_office_while_leading());
         spawn!(|this| this.send_forwarded());
         spawn!(|this| this.run_read_rounds());

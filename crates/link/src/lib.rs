@@ -2,7 +2,8 @@
 //! frames, dials and the next time to look come out. `countdown-wire` holds the sockets.
 //!
 //! All work but checks goes by one path, the *current* one. A serving peer prefers the leader and is connected
-//! to every grantor. Any other device prefers a follower and is connected to one.
+//! to every grantor. Any other device prefers the nearest follower, or else a leader that is
+//! nearer than any, and is connected to one.
 //!
 //! One rule decides when to move. When an answer is overdue, the current grantor is pinged. If it
 //! answers and is in step with the leader, the group is only slow, and the link waits. Otherwise every
@@ -10,6 +11,7 @@
 
 mod calls;
 mod checking;
+mod distances;
 mod grace;
 mod grantors;
 mod link;
@@ -17,6 +19,7 @@ mod liveness;
 mod path;
 mod rank;
 
+pub use distances::Distances;
 pub use grace::Grace;
 pub use link::{Failure, Link, Output};
 pub use liveness::{GIVE_UP, Liveness, Step};

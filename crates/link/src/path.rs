@@ -27,8 +27,17 @@ pub struct Path {
     pub probe: Probe,
     /// The grantor has been asked to say who leads.
     pub is_watched: bool,
-    /// The latest check that it was sent, until it answers that or a ping.
-    pub owed_check: Option<u64>,
+    /// Until it answers the latest check that it was sent, or a ping.
+    pub owed_checks: Option<OwedChecks>,
+    /// How far it has said that its nearest majority is.
+    pub majority_distance: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub struct OwedChecks {
+    pub latest: u64,
+    /// It has answered none since then.
+    pub since: Instant,
 }
 
 /// The question by which a path shows that it would do better than the current one.
@@ -51,7 +60,8 @@ impl Path {
             excused_until: now,
             probe: Probe::Due(now),
             is_watched: false,
-            owed_check: None,
+            owed_checks: None,
+            majority_distance: Duration::ZERO,
         }
     }
 
@@ -63,7 +73,7 @@ impl Path {
     /// Work has `waited` here so long. Pings thin out as that grows, so that a slow grantor gets few.
     pub fn on_pong(&mut self, now: Instant, waited: Duration, in_majority: bool, in_step: bool) {
         self.liveness.end_ping(now);
-        self.owed_check.take_if(|_| in_majority);
+        self.owed_checks.take_if(|_| in_majority);
         self.excused_until = now + waited / 2;
         (self.in_majority, self.in_step) = (in_majority, in_step);
     }
@@ -72,6 +82,12 @@ impl Path {
     pub fn on_answer(&mut self, now: Instant) {
         self.liveness.on_answer();
         (self.in_step, self.excused_until) = (true, now);
+    }
+
+    /// A majority has answered the check `number`.
+    pub fn on_checked(&mut self, now: Instant, number: u64) {
+        let later = self.owed_checks.filter(|owed| owed.latest > number);
+        self.owed_checks = later.map(|owed| OwedChecks { since: now, ..owed });
     }
 
     /// Whether the link awaits an answer here, for as long as its work waits.
@@ -96,9 +112,9 @@ impl Path {
 
     /// The best path has the greatest merit. A newer term exposes a leader that was replaced, long
     /// before that leader knows it. A path that `must_prove` itself counts only once it has.
-    pub fn merit(&self, wants_leader: bool, must_prove: bool) -> impl Ord + use<> {
+    pub fn merit(&self, is_wanted: bool, must_prove: bool) -> impl Ord + use<> {
         let is_fit = self.is_sound() && (!must_prove || self.probe == Probe::Answered);
-        (self.leader.map(|leader| leader.term), is_fit, is_fit && self.leads() == wants_leader)
+        (self.leader.map(|leader| leader.term), is_fit, is_fit && is_wanted)
     }
 }
 
@@ -123,9 +139,9 @@ mod tests {
         assert_eq!(path.liveness.poll(start, Some(start)), Step::WaitUntil(start + 50 * MS));
         assert_eq!(path.liveness.poll(start + 50 * MS, Some(start)), Step::Ping);
         path.liveness.poll(start + 99 * MS, Some(start));
-        assert!(path.merit(true, false) > grantor(2, 1, 1).merit(true, false));
+        assert!(path.merit(true, false) > grantor(2, 1, 1).merit(false, false));
         path.liveness.poll(start + 100 * MS, Some(start));
-        assert!(path.merit(true, false) < grantor(2, 1, 1).merit(true, false));
+        assert!(path.merit(true, false) < grantor(2, 1, 1).merit(false, false));
         assert_eq!(path.liveness.poll(start + 100 * MS + GIVE_UP, None), Step::Close);
     }
 
@@ -133,8 +149,8 @@ mod tests {
     fn a_newer_term_beats_all_and_a_sound_path_beats_the_preferred_role() {
         let behind = || Path { in_step: false, ..grantor(4, 2, 2) };
         let for_peers = [grantor(2, 2, 2), grantor(3, 2, 2), behind(), grantor(1, 1, 1)];
-        assert!(for_peers.is_sorted_by(|a, b| a.merit(true, false) > b.merit(true, false)));
+        assert!(for_peers.map(|it| it.merit(it.leads(), false)).is_sorted_by(|a, b| a > b));
         let for_others = [grantor(3, 2, 2), grantor(2, 2, 2), behind(), grantor(5, 1, 1)];
-        assert!(for_others.is_sorted_by(|a, b| a.merit(false, false) > b.merit(false, false)));
+        assert!(for_others.map(|it| it.merit(!it.leads(), false)).is_sorted_by(|a, b| a > b));
     }
 }

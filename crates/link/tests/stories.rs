@@ -3,9 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use countdown_link::{Failure, Link, Output, Rank};
+use countdown_link::{Distances, Failure, Link, Output, Rank};
 use countdown_model::check::{Check, Checked};
 use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::distance::Millis;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, Notice};
@@ -513,7 +514,7 @@ fn a_grantor_that_owes_an_answer_gets_no_check_while_another_owes_none() {
     let mut device = Device::new();
     (0..3).for_each(|grantor| device.welcome(grantor));
     let asked = [1, 2, 3, 4].map(|number| {
-        device.link.check(Check { run: 1, number });
+        device.link.check(device.now, Check { run: 1, number });
         let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else {
             panic!("no check was sent");
         };
@@ -530,7 +531,7 @@ fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_we
         // Grantor 1 never passes a check.
         let mut check = |device: &mut Device| {
             let number = numbers.next().unwrap();
-            device.link.check(Check { run: 1, number });
+            device.link.check(device.now, Check { run: 1, number });
             let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else {
                 panic!("no check was sent");
             };
@@ -668,4 +669,92 @@ fn a_spare_path_is_asked_how_it_stands_when_it_takes_the_work() {
     device.call(QUESTION);
     let search = (100, Step::Dial(2, Rank::Device));
     assert_eq!(device.wait(100), [(0, Step::Call(1)), (50, Step::Ping(1)), search]);
+}
+
+/// A peer that is so many milliseconds from each grantor, as each is from a majority.
+fn peer_at(distances: [(u32, u16); 3]) -> Device {
+    let mut device = Device::new();
+    for (grantor, (distance, majority)) in (0..).zip(distances) {
+        device.link.on_distance(key(grantor), distance * MS);
+        device.welcome(grantor);
+        device.hear(grantor, FromGrantor::MajorityDistance(Millis(majority)));
+    }
+    device
+}
+
+/// Sends a check every 10 ms. Gives the grantor of each, which answers 40 ms later if it `works`.
+fn check_for_a_second(device: &mut Device, works: impl Fn(u8) -> bool) -> Vec<u8> {
+    let mut asked = Vec::new();
+    for number in 0..100u64 {
+        device.now += 10 * MS;
+        if let Some(number) = number.checked_sub(4).filter(|it| works(asked[*it as usize])) {
+            let answer = Checked { run: 1, number, gap_us: 0, stopped: Some(Vec::new()) };
+            device.hear(asked[number as usize], FromGrantor::Checked(answer));
+            device.link.poll_output();
+        }
+        device.link.check(device.now, Check { run: 1, number });
+        let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else { panic!() };
+        asked.push(to);
+    }
+    asked
+}
+
+#[test]
+fn checks_keep_to_the_shortest_ways_to_a_majority() {
+    let asked = |distances| check_for_a_second(&mut peer_at(distances), |_| true);
+    assert_eq!(asked([(80, 80), (0, 40), (40, 40)]), [1; 100]);
+    assert_eq!(asked([(40, 0), (0, 80), (41, 0)]), [0, 2].repeat(50), "the nearest is no quicker");
+}
+
+#[test]
+fn checks_turn_to_a_longer_way_while_the_shortest_is_overdue() {
+    let asked = check_for_a_second(&mut peer_at([(80, 80), (0, 40), (40, 40)]), |it| it != 1);
+    assert_eq!(asked[..9], [1; 9]);
+    assert!(asked[9..].chunks(3).all(|it| it.contains(&2) || it.len() < 3), "{asked:?}");
+    assert!(!asked.contains(&0));
+}
+
+/// Each process of one home makes a call, at grantors that are so many milliseconds away. A dial takes
+/// three round trips. Gives the grantor that got each call, and the milliseconds that it waited.
+fn processes_at(distances: [u32; 3], known: &mut Distances) -> [(u8, u32); 4] {
+    [(); 4].map(|()| {
+        let (mut device, mut dials) = (Device::new(), Vec::new());
+        device.link.set_distances(known.clone());
+        device.call(QUESTION);
+        for millis in 0.. {
+            for (_, step) in device.wait(1) {
+                match step {
+                    Step::Dial(to, _) => dials.push((millis + 3 * distances[usize::from(to)], to)),
+                    Step::Call(to) => {
+                        *known = device.link.distances().clone();
+                        return (to, millis - 1);
+                    }
+                    _ => {}
+                }
+            }
+            for (_, to) in dials.extract_if(.., |(at, _)| *at <= millis) {
+                device.link.on_distance(key(to), distances[usize::from(to)] * MS);
+                device.welcome(to);
+            }
+        }
+        unreachable!()
+    })
+}
+
+#[test]
+fn a_home_learns_to_dial_the_nearest_follower_and_else_a_leader_that_is_nearer() {
+    let settled = |distances| processes_at(distances, &mut Distances::default())[3];
+    assert_eq!(settled([0, 0, 0]), (1, 0));
+    assert_eq!(settled([0, 20, 0]), (2, 0));
+    assert_eq!(settled([0, 150, 0]), (2, 0), "a dial that is outrun is never measured");
+    assert_eq!(settled([0, 40, 80]), (0, 0));
+    assert_eq!(settled([0, 150, 300]), (0, 0));
+    assert_eq!(settled([40, 40, 40]), (1, 120), "the leader is spared unless it is nearer");
+}
+
+#[test]
+fn a_home_that_has_moved_learns_anew() {
+    let mut known = Distances::default();
+    assert_eq!(processes_at([40, 40, 20], &mut known)[3].0, 2);
+    assert_eq!(processes_at([80, 0, 80], &mut known)[3], (1, 0));
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::{Check, Checked};
 use crate::command::{Command, Done, RequestId};
 use crate::contact::Contacts;
+use crate::distance::Millis;
 pub use crate::endpoint::Endpoint;
 use crate::following::Named;
 use crate::merge::Seat;
@@ -56,6 +57,8 @@ pub enum ToGrantor {
     UnwatchLeader,
     /// This is a serving peer's connection, which wants [`FromGrantor::Expect`].
     Serving,
+    /// How far this grantor is from the device. Sent behind the hello, and when it changes.
+    Distance(Millis),
 }
 
 /// A request that gets one reply.
@@ -105,6 +108,9 @@ pub enum FromGrantor {
     Checked(Checked),
     /// `reader` is about to dial this peer and read under `cap`. Only a hint.
     Expect { cap: CapId, reader: DeviceId },
+    /// How far this grantor is from its nearest majority, which each check waits for. It is 0 until
+    /// said otherwise. Sent to those that make checks.
+    MajorityDistance(Millis),
 }
 
 /// The leader that a grantor last accepted. It may have died since.

@@ -8,6 +8,7 @@ pub mod command;
 pub mod consent;
 pub mod contact;
 pub mod delivery;
+pub mod distance;
 pub mod excludes;
 pub mod fetching;
 pub mod following;

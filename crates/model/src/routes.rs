@@ -1,9 +1,11 @@
 //! The answer that says which peers a capability may read from.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::distance::{Bounds, is_further};
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::refill::Terms;
@@ -54,6 +56,17 @@ pub struct Mirror {
     /// clipped to the path asked about too.
     pub scope: Scope,
     pub role: Role,
+    /// From the device that asked.
+    pub distance: Bounds,
+}
+
+impl Mirror {
+    /// How far a reader takes it to be, until it has dialed it. A publisher may be a laptop
+    /// anywhere, so only a mirror gets the benefit of the doubt.
+    pub fn likely_distance(&self) -> Duration {
+        let Bounds { at_least, at_most } = self.distance;
+        if self.role == Role::Publisher { at_most } else { at_least }.into()
+    }
 }
 
 /// What a peer holds of the paths that it is appointed to.
@@ -77,7 +90,7 @@ struct Packed {
     is_revoked: bool,
     scopes: Vec<Scope>,
     /// Each has the place of its scope, or `None` for that of the terms.
-    mirrors: Vec<(Name, Endpoint, Option<usize>, Role)>,
+    mirrors: Vec<(Name, Endpoint, Option<usize>, Role, Bounds)>,
     complete: bool,
     wider: Option<Breadth>,
 }
@@ -85,7 +98,9 @@ struct Packed {
 impl Routes {
     /// The on-demand mirror that a holder turns to first for any path, if there is one.
     pub fn first_home(&self) -> Option<DeviceId> {
-        let on_demand = self.mirrors.iter().filter(|it| it.role == Role::OnDemand);
+        let nearest = self.mirrors.iter().map(Mirror::likely_distance).min()?;
+        let near = self.mirrors.iter().filter(|it| !is_further(it.likely_distance(), nearest));
+        let on_demand = near.filter(|it| it.role == Role::OnDemand);
         let first = on_demand.max_by_key(|it| affinity(&self.leaf.0, it.endpoint.device))?;
         (first.scope == self.terms.scope).then_some(first.endpoint.device)
     }
@@ -108,8 +123,8 @@ impl From<Routes> for Packed {
                 scopes.len() - 1
             })
         };
-        let pack = |Mirror { name, endpoint, scope, role }| {
-            (name, endpoint, (scope != terms.scope).then(|| place(scope)), role)
+        let pack = |Mirror { name, endpoint, scope, role, distance }| {
+            (name, endpoint, (scope != terms.scope).then(|| place(scope)), role, distance)
         };
         let mirrors = mirrors.into_iter().map(pack).collect();
         Self { leaf, terms, published_unix_ms, named, is_revoked, scopes, mirrors, complete, wider }
@@ -131,9 +146,9 @@ impl TryFrom<Packed> for Routes {
             complete,
             wider,
         } = packed;
-        let unpack = |(name, endpoint, place, role): (_, _, Option<usize>, _)| {
+        let unpack = |(name, endpoint, place, role, distance): (_, _, Option<usize>, _, _)| {
             let scope = place.map_or(Some(&terms.scope), |place| scopes.get(place))?.clone();
-            Some(Mirror { name, endpoint, scope, role })
+            Some(Mirror { name, endpoint, scope, role, distance })
         };
         let mirrors = mirrors.into_iter().map(unpack).collect::<Option<_>>();
         let mirrors = mirrors.ok_or("a peer's scope is missing")?;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
+use countdown_model::distance::{SITE, is_further};
 use countdown_model::query::Role;
 
 use crate::leaf::{Lane, Leaf};
@@ -24,6 +25,8 @@ const WITNESSES: usize = 3;
 const PREFERRED: usize = 2;
 /// Most peers that a read dials or pings at once.
 const MAX_PROBED: usize = 64;
+/// Most peers that are dialed only to find a nearer site.
+const MAX_SCOUTED: usize = 8;
 
 /// One read's view of its candidates. Looking at them also dials and pings those that it may need.
 pub struct Choice<'a, R> {
@@ -36,8 +39,12 @@ pub struct Choice<'a, R> {
     unable: usize,
     /// When the first of those that cannot failed, if they are enough to put the grantors in doubt.
     doubted_since: Option<Instant>,
-    /// A peer that is further than this serves only while no near one does. Distance counts only where
-    /// it is large: readers that all went to the very nearest peer would crowd it.
+    /// The distance of the nearest site that can serve the read, if its peers are at several. Those at
+    /// other sites serve only while none there does. Within a site distance does not count, since
+    /// readers that all went to the very nearest peer would crowd it.
+    nearest_site: Option<Duration>,
+    /// The same for peers whose answers take longer than this, as behind a relay or a tunnel. The
+    /// kernel cannot see past those.
     max_distance: Option<Duration>,
 }
 
@@ -54,11 +61,36 @@ impl<'a, R> Choice<'a, R> {
             }
         }
         let doubted_since = (unable >= WITNESSES).then_some(since);
-        let choice =
-            Self { pool, leaf, read, now, silent, unable, doubted_since, max_distance: None };
+        let (nearest_site, max_distance) = (None, None);
+        let mut choice = Self {
+            pool,
+            leaf,
+            read,
+            now,
+            silent,
+            unable,
+            doubted_since,
+            nearest_site,
+            max_distance,
+        };
         let usable = choice.candidates().filter(|it| choice.is_usable(it));
         let nearest = usable.filter_map(|it| choice.pool[it.peer].distance()).min();
-        Self { max_distance: nearest.map(|it| it + MIN_SILENCE), ..choice }
+        choice.max_distance = nearest.map(|it| it + MIN_SILENCE);
+        Self { nearest_site: choice.find_nearest_site(), ..choice }
+    }
+
+    fn find_nearest_site(&self) -> Option<Duration> {
+        let site = |it: &Candidate| self.pool[it.peer].site.distance();
+        // The other mirrors of a site that has no source would only say so again.
+        if self.read.is_unsourced || self.candidates().all(|it| site(it) <= SITE) {
+            return None;
+        }
+        let is_direct =
+            |it: &&Candidate| self.pool[it.peer].distance() <= Some(site(it) + MIN_SILENCE);
+        let usable = self.candidates().filter(|it| self.is_usable(it)).filter(is_direct);
+        let (_, nearest) = usable.map(|it| (it.tier.max(1), site(it))).min()?;
+        // A download that must leave its own site wants the links of several peers, however far.
+        (self.read.wanted.manner != Manner::Download || nearest <= SITE).then_some(nearest)
     }
 
     /// The peer that should answer soonest, of those against which nothing is known, and the leaf's homes.
@@ -131,12 +163,31 @@ impl<'a, R> Choice<'a, R> {
                 _ => self.pool.revive(it.peer, first.is_none(), now),
             }
         }
-        if self.pool[first?.peer].distance() > Some(MIN_SILENCE) {
-            // A handshake tells whether later reads have a nearer mirror.
+        self.scout(first?);
+        first
+    }
+
+    /// While reads go far, dials the peers that may be nearer. A handshake tells whether they are.
+    fn scout(&mut self, first: &Candidate) {
+        let (peer, now) = (&self.pool[first.peer], self.now);
+        let (is_slow, site) = (peer.distance() > Some(MIN_SILENCE), peer.site);
+        if !is_slow && site.distance() <= SITE && self.pool.is_up(first.peer) {
+            return;
+        }
+        let is_ready = |it: &PeerId| self.pool[*it].standing(now) == Standing::Ready;
+        let ready = self.candidates().map(|it| it.peer).filter(is_ready);
+        let known = ready.clone().filter_map(|it| self.pool[it].site.measured).min();
+        let hopes =
+            ready.filter(|it| known.is_some_and(|known| self.pool[*it].site.may_beat(known)));
+        for peer in Vec::from_iter(hopes.take(MAX_SCOUTED)) {
+            self.pool.connect(peer, now);
+        }
+        if is_slow {
             self.connect(WITNESSES);
+        }
+        if is_slow || site.distance() > SITE {
             self.candidates().for_each(|it| self.pool.revive(it.peer, false, now));
         }
-        first
     }
 
     /// The publisher, once enough mirrors have said that they have no source. It may decline a long read.
@@ -335,7 +386,8 @@ impl<'a, R> Choice<'a, R> {
         // A download wants the links of several peers, however far.
         let minds_distance = self.read.wanted.manner != Manner::Download || peer.is_relayed;
         let is_far = self.max_distance.is_some() && peer.distance() > self.max_distance;
-        is_far && minds_distance && candidate.tier > 0
+        let is_elsewhere = self.nearest_site.is_some_and(|it| is_further(peer.site.distance(), it));
+        (is_elsewhere || is_far && minds_distance) && candidate.tier > 0
     }
 
     /// While the grantors are in doubt, only a peer that has lately been seen to reach them is tried.
@@ -371,7 +423,8 @@ impl<'a, R> Choice<'a, R> {
             && publisher.any(|it| (*is_offered && has_mirror) || self.is_spared(it))
     }
 
-    /// Whether `candidate` is a publisher that may be slow, and a mirror may yet serve this long read.
+    /// Whether `candidate` is a publisher that may be slow, and a mirror that is no further may yet serve this long read.
+    ///
     /// If a mirror's every stall sent all its readers to a laptop, they would swamp its link. An
     /// untimed publisher is spared only for a mirror that fetches, and so has no other source either.
     fn is_spared(&self, candidate: &Candidate) -> bool {
@@ -384,6 +437,7 @@ impl<'a, R> Choice<'a, R> {
                 let peer = &self.pool[it.peer];
                 let is_fetching = peer.fetching_at.is_some_and(|at| self.now < at + OVERDUE);
                 is_slow.unwrap_or(it.role == Role::OnDemand || is_fetching)
+                    && !is_further(peer.site.distance(), self.pool[candidate.peer].site.distance())
                     && !self.read.is_ruled_out(it.peer)
                     && !peer.is_out_of_order(self.now)
             },
@@ -396,7 +450,7 @@ impl<'a, R> Choice<'a, R> {
         }
     }
 
-    fn candidates(&self) -> impl Iterator<Item = &'a Candidate> + use<'a, R> {
+    fn candidates(&self) -> impl Iterator<Item = &'a Candidate> + Clone + use<'a, R> {
         self.read.wanted.candidates.iter()
     }
 

@@ -22,6 +22,7 @@ mod progress;
 mod read;
 mod scheduler;
 mod silence;
+mod site;
 mod speed;
 pub mod timing;
 

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use countdown_model::{Backoff, DeviceId, excuse_for};
 
+use crate::site::Site;
 use crate::speed::{Pace, Wait};
 use crate::timing::{
     CROWDED, MAX_AVOID, MAX_STALL, MIN_AVOID, MIN_GAIN, OVERDUE, PING_AFTER, RETRY,
@@ -64,6 +65,7 @@ pub struct Peer {
     /// The round trip with empty queues, if it was ever connected.
     pub round_trip: Option<Duration>,
     pub is_relayed: bool,
+    pub site: Site,
     /// What pings take, and short reads that wait for no unit or fetch.
     pub delay: Wait,
     pub pace: Pace,
@@ -102,6 +104,7 @@ impl Peer {
             answered_send: None,
             round_trip: None,
             is_relayed: false,
+            site: Site::default(),
             delay: Wait::default(),
             pace: Pace::default(),
             served: 0,

@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use countdown_model::query::Role;
+use countdown_model::distance::{Bounds, Millis};
+use countdown_model::query::{Mirror, Role};
 use countdown_model::read::{ToPeer, Units};
-use countdown_model::{CapId, DeviceId, Refusal};
+use countdown_model::{CapId, DeviceId, Refusal, Scope};
 use countdown_scheduler::{
     Candidate, ConnectionId, Event, Frame, Manner, Output, ReadId, Reply, Scheduler, Wanted,
 };
@@ -26,6 +27,8 @@ struct Peer {
     /// It answers only pings, as when its disk hangs.
     is_hung: bool,
     is_relayed: bool,
+    /// What its connections show.
+    distance: Option<Duration>,
     fetches: bool,
     /// Its replies say that they waited for a unit, and that none is left.
     is_dry: bool,
@@ -144,6 +147,9 @@ impl Reader {
                 Output::Dial(id) => {
                     self.peers[id.peer.0].connections.push(id);
                     if !self.peers[id.peer.0].is_frozen {
+                        if let Some(distance) = self.peers[id.peer.0].distance {
+                            self.scheduler.on_distance(id.peer, distance);
+                        }
                         self.scheduler.on_connected(id, self.peers[id.peer.0].is_relayed, now);
                     }
                 }
@@ -687,4 +693,70 @@ fn the_reads_that_sat_out_an_outage_follow_the_first_that_is_served_at_once() {
     }
     (0..10).for_each(|_| reader.step());
     assert!(reader.open.len() <= 2_990, "{} wait", reader.open.len());
+}
+
+/// A reader that is `own` milliseconds from its grantor. Each peer has its role, its distance from
+/// that grantor, and its true one from the reader.
+fn reader_among_sites(own: u16, peers: &[(Role, u16, u64)]) -> Reader {
+    let mut reader = Reader::new(4, Role::Copy, &vec![1; peers.len()]);
+    for (at, &(role, from_grantor, distance)) in peers.iter().enumerate() {
+        reader.candidates[at].role = role;
+        reader.peers[at].distance = Some(Duration::from_millis(distance));
+        let named = Mirror {
+            name: "peer".parse().unwrap(),
+            endpoint: Default::default(),
+            scope: Scope::everything(),
+            role,
+            distance: Bounds::between(Millis(own), Millis(from_grantor)),
+        };
+        reader.scheduler.on_named(reader.candidates[at].peer, &named);
+    }
+    reader
+}
+
+fn requests_by_peer(reader: &Reader) -> Vec<usize> {
+    reader.peers.iter().map(|it| it.requests).collect()
+}
+
+#[test]
+fn no_read_of_any_kind_leaves_a_site_that_can_serve_it() {
+    let studio = [(Role::OnDemand, 20, 20), (Role::Copy, 0, 0)];
+    let no_mirror = [(Role::OnDemand, 20, 20), (Role::Publisher, 0, 0)];
+    let cloud = [(Role::OnDemand, 0, 20), (Role::OnDemand, 20, 1)];
+    for (own, peers) in [(0, studio), (0, no_mirror), (20, cloud)] {
+        for (manner, bytes) in
+            [(Manner::Prompt, 1_000), (Manner::Patient, MIB), (Manner::Download, MIB)]
+        {
+            let mut reader = reader_among_sites(own, &peers);
+            reader.work_through(200, 32, manner, bytes);
+            assert_eq!(requests_by_peer(&reader), [0, 200], "{peers:?}, {manner:?}");
+            assert!(reader.peers[0].connections.is_empty());
+        }
+    }
+}
+
+#[test]
+fn dials_tell_apart_sites_that_are_equally_far_from_the_grantor() {
+    let other_cloud = (Role::OnDemand, 40, 20);
+    let near_publisher = [(Role::OnDemand, 0, 40), (Role::Copy, 0, 40), (Role::Publisher, 40, 0)];
+    for peers in [[other_cloud, other_cloud, (Role::OnDemand, 40, 0)], near_publisher] {
+        let mut reader = reader_among_sites(40, &peers);
+        reader.offer(1_000, 5);
+        assert!(reader.peers[2].requests >= 198, "{:?}", requests_by_peer(&reader));
+    }
+}
+
+#[test]
+fn reads_leave_their_site_while_it_is_silent_and_come_back() {
+    let mut reader = reader_among_sites(0, &[(Role::OnDemand, 20, 20), (Role::Copy, 0, 0)]);
+    reader.offer(500, 5);
+    reader.peers[1].is_frozen = true;
+    reader.offer(500, 5);
+    reader.peers[1].is_frozen = false;
+    reader.offer(500, 5);
+    let far = reader.peers[0].requests;
+    reader.offer(500, 5);
+    reader.settle();
+    assert_eq!((reader.late(0, u64::MAX), reader.peers[0].requests), (0, far));
+    assert!(far >= 100);
 }

@@ -6,6 +6,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use countdown_model::{DeviceId, encode_into, limits};
@@ -15,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
 
 use crate::Progress;
+use crate::long_paths::Gauge;
 
 const HEADER_BYTES: usize = 4;
 /// Small, because a process may hold thousands of quiet connections.
@@ -56,6 +58,7 @@ pub struct FrameReader {
     read_ahead: usize,
     limit: usize,
     received: Progress,
+    gauge: Gauge,
 }
 
 /// The sending half of a [`Connection`]. Frames gather until they are flushed.
@@ -87,6 +90,16 @@ impl Connection {
         self
     }
 
+    pub(crate) fn gauged_by(mut self, gauge: Gauge) -> Self {
+        self.reader.gauge = gauge;
+        self
+    }
+
+    /// For a network other than the kernel's, which knows its own distances.
+    pub fn at_distance(self, distance: Duration) -> Self {
+        self.gauged_by(Gauge::Fixed(distance))
+    }
+
     /// Whether its bytes go through a relay.
     pub fn is_relayed(&self) -> bool {
         self.call.is_relayed
@@ -110,7 +123,14 @@ impl FrameReader {
             read_ahead: MIN_READ_BYTES,
             limit: limits::FRAME_BYTES,
             received: Progress::default(),
+            gauge: Gauge::None,
         }
+    }
+
+    /// The [distance](countdown_model::distance) to the other end, or to the relay in between.
+    /// Only a connection that was dialed to another machine has one.
+    pub fn distance(&self) -> Option<Duration> {
+        self.gauge.read()
     }
 
     /// Refuses frames of more than `bytes` from now on, before it makes room for them.

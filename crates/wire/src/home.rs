@@ -1,14 +1,17 @@
 //! The folder that makes a device what it is.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use countdown_host::errands::Errands;
 use countdown_host::files;
+use countdown_link::Distances;
+use countdown_model::distance::Millis;
 use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Position, Refusal};
 use serde::de::DeserializeOwned;
@@ -22,6 +25,9 @@ const KEY_FILE: &str = "device.key";
 const ROSTER_FILE: &str = "group.json";
 const SEEN_FILE: &str = "seen.json";
 const LEADER_FILE: &str = "leader.json";
+const DISTANCES_FILE: &str = "distances.json";
+/// A grantor that was far, or only down, is tried again after this long.
+const DISTANCES_LAST: Duration = Duration::from_secs(3_600);
 const NAMES_FILE: &str = "names.json";
 /// How long a process that ends waits for a slow disk to take what its links have learned.
 const LAST_WAIT: Duration = Duration::from_secs(3);
@@ -55,6 +61,13 @@ struct Seen {
 #[derive(Serialize, Deserialize)]
 struct Led {
     leader: DeviceId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Surveyed {
+    at: SystemTime,
+    measured: BTreeMap<DeviceId, Millis>,
+    outrun: BTreeSet<DeviceId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -243,6 +256,18 @@ impl GroupStore for Home {
 
     fn keep_leader(&self, leader: DeviceId) -> io::Result<()> {
         self.keep(LEADER_FILE, move |home, name| home.jot(name, &Led { leader }))
+    }
+
+    fn kept_distances(&self) -> Distances {
+        let is_recent = |it: &Surveyed| it.at.elapsed().is_ok_and(|age| age < DISTANCES_LAST);
+        let kept = self.load(DISTANCES_FILE).ok().flatten().filter(is_recent);
+        kept.map(|it| Distances { measured: it.measured, outrun: it.outrun }).unwrap_or_default()
+    }
+
+    fn keep_distances(&self, distances: &Distances) -> io::Result<()> {
+        let Distances { measured, outrun } = distances.clone();
+        let surveyed = Surveyed { at: SystemTime::now(), measured, outrun };
+        self.keep(DISTANCES_FILE, move |home, name| home.jot(name, &surveyed))
     }
 }
 

@@ -9,6 +9,7 @@ mod group;
 mod hints;
 mod home;
 mod identity;
+mod long_paths;
 mod network;
 mod pauses;
 mod progress;
@@ -18,7 +19,7 @@ mod tls;
 
 pub use async_trait::async_trait;
 pub use cipher::Cipher;
-pub use countdown_link::{GIVE_UP, Liveness, Rank, Step};
+pub use countdown_link::{Distances, GIVE_UP, Liveness, Rank, Step};
 pub use frame::{Connection, FrameReader, FrameWriter, decode};
 pub use group::{Group, GroupStore, RefillEvent, RefillLink, Subscription};
 pub use home::Home;

@@ -103,8 +103,18 @@ impl Task {
         Err(io::ErrorKind::Interrupted.into())
     }
 
+    fn on_connected(&self, connection: &Connection) {
+        let distance = connection.reader.distance().filter(|_| !connection.is_relayed());
+        self.driver.with(|scheduler, now| {
+            if let Some(distance) = distance {
+                scheduler.on_distance(self.id.peer, distance);
+            }
+            scheduler.on_connected(self.id, connection.is_relayed(), now);
+        });
+    }
+
     async fn exchange(&self, mut connection: Connection, signal: &Notify) -> io::Result<()> {
-        self.driver.with(|it, now| it.on_connected(self.id, connection.is_relayed(), now));
+        self.on_connected(&connection);
         let (mut timer, mut work) = (pin!(sleep_until(Instant::now())), pin!(signal.notified()));
         // A direct connection takes over once the relayed one is owed nothing.
         let (mut shortcut, mut direct) = (pin!(connection.shortcut().fuse()), None);
@@ -142,7 +152,7 @@ impl Task {
                 || is_flushed && !self.driver.with(|it, _| it.has_requests_out(self.id));
             if let Some(direct) = direct.take_if(|_| is_drained()) {
                 (received, connection) = (direct.reader.received(), direct);
-                self.driver.with(|it, now| it.on_connected(self.id, false, now));
+                self.on_connected(&connection);
                 signal.notify_one();
             }
         }

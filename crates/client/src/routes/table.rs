@@ -79,10 +79,14 @@ impl Table {
         };
         routes.mirrors.sort_by_cached_key(order);
         let mirrors = routes.mirrors.iter();
+        let peers = Vec::from_iter(mirrors.clone().map(|it| pool.peer(&it.endpoint)));
+        pool.with(|scheduler, _| {
+            peers.iter().zip(mirrors.clone()).for_each(|(peer, it)| scheduler.on_named(*peer, it));
+        });
         Self {
             about,
             reader,
-            peers: mirrors.clone().map(|it| pool.peer(&it.endpoint)).collect(),
+            peers,
             index: MirrorIndex::new(mirrors.clone().map(|it| &it.scope), &routes.terms.scope),
             old_at,
             replaced: false.into(),

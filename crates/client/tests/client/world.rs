@@ -225,6 +225,7 @@ impl World {
                 role: peer.role.unwrap_or(Role::Copy),
                 name: name(index),
                 endpoint: endpoint(index),
+                distance: Default::default(),
                 scope: peer.appointed.clone().unwrap_or(terms.scope.clone()),
             });
             let is_covered = mirrors.clone().any(|it| it.role == Role::OnDemand);

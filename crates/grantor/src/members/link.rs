@@ -49,6 +49,7 @@ pub struct Link {
 #[derive(Default)]
 struct Shared {
     round_trip: Mutex<Option<Duration>>,
+    distance: Mutex<Duration>,
     is_held_back: AtomicBool,
     lost: Notify,
     places: Places,
@@ -128,6 +129,11 @@ impl Link {
         *self.shared.round_trip.lock()
     }
 
+    /// The [distance](countdown_model::distance) to a grantor that answers, and takes part in the group.
+    pub fn distance(&self) -> Option<Duration> {
+        self.reaches_replica().then(|| *self.shared.distance.lock())
+    }
+
     /// Whether a grantor that takes part in the group answers. One that is held back does not.
     pub fn reaches_replica(&self) -> bool {
         self.round_trip().is_some() && !self.shared.is_held_back.load(Ordering::Relaxed)
@@ -158,11 +164,10 @@ impl Driver {
         };
         retry.reset();
         let mut round_trip = RoundTrip::new(ping, MIN_PING_WAIT);
-        let mut distance = round_trip;
+        let mut pings = round_trip;
         loop {
             let mut liveness = Liveness::new(Instant::now().into_std(), round_trip, HEARTBEAT);
-            let Some(replacement) = self.pump(connection, &mut liveness, &mut distance).await?
-            else {
+            let Some(replacement) = self.pump(connection, &mut liveness, &mut pings).await? else {
                 return Ok(());
             };
             // The ping may only have waited behind a large frame, which gets more time next.
@@ -176,13 +181,14 @@ impl Driver {
         &mut self,
         connection: Connection,
         liveness: &mut Liveness,
-        distance: &mut RoundTrip,
+        pings: &mut RoundTrip,
     ) -> io::Result<Option<Connection>> {
         let Connection { mut reader, mut writer, .. } = connection;
         let mut waiting = BTreeMap::<u64, Caller>::new();
         let (mut timer, mut redial) = (pin!(sleep_until(Instant::now())), pin!(Fuse::terminated()));
         let (mut id, mut received, mut owed_since) = (PING_ID, 0, None);
         let mut timed_ping = None::<Instant>;
+        *self.shared.distance.lock() = reader.distance().unwrap_or_default();
         loop {
             let unsent = writer.pending();
             tokio::select! {
@@ -203,7 +209,8 @@ impl Driver {
                         (PING_ID, response) => {
                             let is_held_back = matches!(response, Response::Declined);
                             self.shared.is_held_back.store(is_held_back, Ordering::Relaxed);
-                            timed_ping.take().inspect(|sent| distance.sample(sent.elapsed()));
+                            *self.shared.distance.lock() = reader.distance().unwrap_or_default();
+                            timed_ping.take().inspect(|sent| pings.sample(sent.elapsed()));
                             liveness.end_ping(Instant::now().into_std());
                         }
                         (id, response) => {
@@ -240,7 +247,7 @@ impl Driver {
             }
             let silent = liveness.is_silent();
             timed_ping.take_if(|_| silent);
-            *self.shared.round_trip.lock() = (!silent).then(|| distance.smoothed());
+            *self.shared.round_trip.lock() = (!silent).then(|| pings.smoothed());
             if silent == redial.is_terminated() {
                 let dial = silent.then(|| self.route.clone().dial_until_connected().fuse());
                 redial.set(dial.unwrap_or_else(Fuse::terminated));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::distance::Millis;
 use countdown_model::group::{Endpoint, Hello, Roster};
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_storage::{Incoming, SnapshotInfo};
@@ -119,6 +120,8 @@ pub enum Request {
     Stops { base: Position },
     /// `Positions`.
     Positions,
+    /// `MajorityDistance`, if the receiver has a majority.
+    MajorityDistance,
 }
 
 /// How far a member has come. Each is 0 if there is none.
@@ -174,6 +177,7 @@ pub enum Response {
     Digests(History),
     Stops(StoredStops),
     Positions(Positions),
+    MajorityDistance(Millis),
 }
 
 /// A follower's answer to entries.

@@ -291,6 +291,9 @@ async fn answer(
             stored: node.log()?.last().map_or(0, |last| last.index),
             applied: replica.map_or(0, |it| *it.core.position.borrow()),
         }),
+        Request::MajorityDistance => {
+            Response::MajorityDistance(replica?.majority_distance()?.into())
+        }
         Request::ReadIndex => Response::Position(replica?.read_index().await?),
         Request::Change(change) => Response::Changed(replica?.lead_change(change).await),
         Request::Barrier => Response::Committed(barrier(replica?).await?),

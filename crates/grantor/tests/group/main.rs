@@ -22,6 +22,7 @@ mod recovery;
 mod replaced;
 mod rush;
 mod serving;
+mod sites;
 mod sole_voter;
 mod stalls;
 mod subscribers;

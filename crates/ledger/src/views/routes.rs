@@ -11,6 +11,7 @@ use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
 use countdown_catalogue::receivers::Receivers;
 use countdown_catalogue::shares::Share;
 use countdown_counts::Cap;
+use countdown_model::distance::Bounds;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::group::Endpoint;
@@ -36,6 +37,9 @@ const WIDE_PEERS_PER_ITEM: usize = 256;
 const SHORT_SCOPE_BYTES: usize = 4 << 10;
 /// Most on-demand mirrors named for one of those. A reader needs one, a second, and some choice.
 const ON_DEMAND_PER_ITEM: usize = 6;
+/// Peers are named by their least distance, in steps of this many milliseconds. It is finer than a
+/// site, since two sites may be about as far from the grantor. Each site's zones still share a step.
+const DISTANCE_STEP: u16 = 3;
 /// No more peers are named for what lies below the path once an answer has this many.
 const PEERS_PER_ANSWER: usize = 512;
 /// Most items below the path that one answer looks at. Each of a scope's may meet a few.
@@ -66,6 +70,9 @@ pub struct RouteTable {
     devices: Records,
     relays: Vec<Endpoint>,
 }
+
+/// Gives a peer's distance from the device that asks.
+type Distance<'a> = &'a dyn Fn(DeviceId) -> Bounds;
 
 /// A path or else a frame range, and the peers that are appointed to it, in order.
 type Holders = (Result<SharePath, Frames>, Peers);
@@ -151,12 +158,18 @@ impl RouteTable {
         stopped.take(PEERS_PER_ITEM).map(|peer| peer.name.clone()).collect()
     }
 
-    /// The running peers at, above and below `path`.
+    /// The running peers at, above and below `path`, for a group that is all at one site.
     pub fn routes(self, path: &SharePath, breadth: Breadth) -> Routes {
+        self.routes_by(path, breadth, &|_| Bounds::default())
+    }
+
+    /// The same with each peer's `distance` from the asker. The nearest are named first.
+    pub fn routes_by(self, path: &SharePath, breadth: Breadth, distance: Distance) -> Routes {
         let on_demand = Pool {
             appointments: &self.on_demand.appointments,
             index: &self.on_demand_index,
             table: &self,
+            distance,
             spread: self.on_demand_spread,
             most: ON_DEMAND_PER_ITEM,
             only_holders: false,
@@ -165,9 +178,9 @@ impl RouteTable {
         let mut answer = Naming::default();
         let (mut complete, mut wider) = (true, None);
         if self.terms.root == ANY_LIVE {
-            answer.mirrors.extend(self.publisher());
+            answer.mirrors.extend(self.publisher(distance));
         } else if Rights::of(self.terms.root).is_some() {
-            answer.mirrors.extend(self.running_receivers());
+            answer.mirrors.extend(self.running_receivers(distance));
         } else {
             let named_all = self.name(&on_demand, path, &mut answer);
             let is_covered = answer.mirrors.iter().any(|it| it.scope == self.terms.scope);
@@ -209,20 +222,22 @@ impl RouteTable {
 
     /// What one mirror fetches for another comes only from here. The publisher never fetches, so no
     /// two mirrors can wait for each other.
-    fn publisher(&self) -> Option<Mirror> {
+    fn publisher(&self, distance: Distance) -> Option<Mirror> {
         self.share.appointments.get(&self.share.publisher)?;
         let (device, scope) = (&self.devices[self.share.publisher], self.terms.scope.clone());
         let endpoint = device.endpoint(&self.relays)?;
-        Some(Mirror { name: device.name.clone(), endpoint, scope, role: Role::Publisher })
+        let (name, distance) = (device.name.clone(), distance(device.key));
+        Some(Mirror { name, endpoint, scope, role: Role::Publisher, distance })
     }
 
     /// All those of a write capability's paths. Each has the folder, as a publisher does.
-    fn running_receivers(&self) -> impl Iterator<Item = Mirror> {
+    fn running_receivers(&self, distance: Distance) -> impl Iterator<Item = Mirror> {
         let effort = Effort::new(STEPS_PER_SEARCH);
         self.receivers.of(self.terms.share).filter_map(move |(peer, scope)| {
             let (device, scope) = (&self.devices[peer], clip(scope, &self.terms.scope, &effort)?);
             let endpoint = device.endpoint(&self.relays)?;
-            Some(Mirror { name: device.name.clone(), endpoint, scope, role: Role::Publisher })
+            let (name, distance) = (device.name.clone(), distance(device.key));
+            Some(Mirror { name, endpoint, scope, role: Role::Publisher, distance })
         })
     }
 
@@ -249,7 +264,7 @@ impl RouteTable {
         let room = if pool.is_on_demand { ANSWER_BYTES / 2 } else { ANSWER_BYTES };
         if !pool.is_on_demand
             && scope.reveals(path)
-            && let Some(publisher) = self.publisher()
+            && let Some(publisher) = self.publisher(pool.distance)
         {
             seen.insert(self.share.publisher);
             answer.mirrors.push(publisher);
@@ -278,7 +293,8 @@ impl RouteTable {
                     false if pool.is_on_demand => Role::OnDemand,
                     false => Role::Copy,
                 };
-                let mirror = Mirror { name: device.name.clone(), endpoint, scope, role };
+                let (name, distance) = (device.name.clone(), (pool.distance)(device.key));
+                let mirror = Mirror { name, endpoint, scope, role, distance };
                 let is_spent = index >= must_name && searching.is_spent();
                 if is_spent || !answer.add(mirror, &self.terms.scope, room, &searching) {
                     return false;
@@ -317,8 +333,9 @@ struct Naming {
 impl Naming {
     /// Says whether `mirror` fits in `room`, in which each scope counts once.
     fn add(&mut self, mirror: Mirror, allowed: &Scope, room: usize, effort: &Effort) -> bool {
-        let Mirror { name, endpoint, scope, role } = &mirror;
-        let mut bytes = self.bytes + encoded_size(&(name, endpoint, Some(u32::MAX), role));
+        let Mirror { name, endpoint, scope, role, distance } = &mirror;
+        let mut bytes =
+            self.bytes + encoded_size(&(name, endpoint, Some(u32::MAX), role, distance));
         let is_other = scope != allowed;
         if is_other {
             effort.add(scope.size(), scope.encoded_bytes() / scope.size());
@@ -340,6 +357,7 @@ struct Pool<'a> {
     /// It also has peers that are stopped, or no longer appointed.
     index: &'a Mirrors,
     table: &'a RouteTable,
+    distance: Distance<'a>,
     spread: u64,
     /// For one item.
     most: usize,
@@ -365,7 +383,7 @@ impl Pool<'_> {
     }
 
     /// Some of the running `peers`, and whether there are more. Those that hold the capability's
-    /// version come first, and `spread` picks among equals, so that capabilities favour different ones.
+    /// version come first, then the nearest. `spread` picks among equals, so that capabilities favour different ones.
     fn some_of(&self, peers: &Peers, effort: &Effort) -> (Vec<DeviceRef>, bool) {
         let RouteTable { terms, share, held, .. } = self.table;
         let is_earlier = !self.is_on_demand && ![share.newest.root, NEWEST].contains(&terms.root);
@@ -376,7 +394,9 @@ impl Pool<'_> {
         };
         // Rendezvous hashing. A stretch of neighbours would favour those that joined after a gap.
         let order = |peer: DeviceRef| {
-            (asks_held && lacks(peer), FixedState::with_seed(self.spread).hash_one(peer), peer)
+            let at_least = (self.distance)(self.table.devices[peer].key).at_least.0;
+            let hash = FixedState::with_seed(self.spread).hash_one(peer);
+            (asks_held && lacks(peer), at_least, hash, peer)
         };
         let is_mirror = |peer: &DeviceRef| self.is_on_demand || *peer != share.publisher;
         let running = peers.iter().copied().filter(|it| is_mirror(it) && self.is_running(*it));
@@ -386,6 +406,8 @@ impl Pool<'_> {
             some.retain(|(lacks, ..)| !lacks);
         }
         if some.len() > self.most {
+            let nearest = some.iter().map(|it| it.1).min().unwrap_or_default();
+            some.iter_mut().for_each(|it| it.1 = (it.1 - nearest) / DISTANCE_STEP);
             some.select_nth_unstable(self.most);
             some.truncate(self.most);
         }

@@ -1,5 +1,6 @@
 use countdown_ledger::Request;
 use countdown_model::command::{Command, Done, Issue, Version};
+use countdown_model::distance::{Bounds, Millis};
 use countdown_model::mirror::CopyState;
 use countdown_model::query::{Answer, Breadth, Query, Role, Routes};
 use countdown_model::{CapId, Hash, Refusal, Scope};
@@ -234,4 +235,35 @@ fn each_version_is_dated_after_the_last_whatever_the_clock_says() {
         panic!("nothing was renewed")
     };
     assert_eq!(date(&world, cap), dates[0]);
+}
+
+#[test]
+fn the_few_mirrors_at_the_askers_site_are_named_among_many_elsewhere() {
+    let mut world = quiet_world();
+    for peer in (0..60).map(|it| format!("m{it}")) {
+        world.add_peer(&peer, Scope::everything());
+        world.ok("owner", crate::on_demand::appoint(&peer, Scope::everything()));
+    }
+    // Two are beside the asker, ten at a site that is about as far from the grantor, and the rest beside that.
+    let from_grantor = |device| match (0..12).position(|it| key(&format!("m{it}")) == device) {
+        Some(0 | 1) => 41,
+        Some(_) => 45,
+        None => 0,
+    };
+    for _ in 0..10 {
+        let cap = world.grant("ann", 1);
+        let ask = |own| {
+            let distance = |device| Bounds::between(Millis(own), Millis(from_grantor(device)));
+            let table = world.ledger.route_table(key("ann"), cap).unwrap();
+            table.routes_by(&Default::default(), Breadth::First, &distance)
+        };
+        let (far, near) = (ask(40), ask(0));
+        for role in [Role::OnDemand, Role::Copy] {
+            let is_named =
+                |name| far.mirrors.iter().any(|it| it.name.as_str() == name && it.role == role);
+            assert!(is_named("m0") && is_named("m1"));
+        }
+        assert_ne!(from_grantor(far.first_home().unwrap()), 0);
+        assert!(near.mirrors.iter().all(|it| from_grantor(it.endpoint.device) == 0));
+    }
 }

@@ -17,7 +17,7 @@ use crate::checking::Checking;
 pub use crate::grantors::Failure;
 use crate::grantors::Grantors;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
-use crate::{GIVE_UP, Grace, Rank};
+use crate::{Distances, GIVE_UP, Grace, Rank};
 
 /// The id of the call that a [`Probe`] makes.
 const PROBE: u64 = u64::MAX;
@@ -152,6 +152,21 @@ impl<C> Link<C> {
         self.path().map(|path| path.liveness.round_trip.min())
     }
 
+    /// What is known of the grantors' distances.
+    pub fn distances(&self) -> &Distances {
+        &self.grantors.distances
+    }
+
+    /// Starts from what an earlier link knew.
+    pub fn set_distances(&mut self, distances: Distances) {
+        self.grantors.distances = distances;
+    }
+
+    /// The connection to `device`, or the dial that has just shaken hands there, has this `distance`.
+    pub fn on_distance(&mut self, device: DeviceId, distance: Duration) {
+        self.grantors.on_reached(device, distance);
+    }
+
     /// The further time that work gets for now.
     pub fn grace(&self) -> Grace {
         self.calls.grace
@@ -195,8 +210,8 @@ impl<C> Link<C> {
     }
 
     /// Sends `check`, or drops it if there is no path.
-    pub fn check(&mut self, check: Check) {
-        let chosen = self.checking.choose(&mut self.grantors, check.number);
+    pub fn check(&mut self, now: Instant, check: Check) {
+        let chosen = self.checking.choose(now, &mut self.grantors, check.number);
         self.outputs.extend(chosen.map(|device| Output::Send(device, ToGrantor::Check(check))));
     }
 
@@ -370,9 +385,12 @@ impl<C> Link<C> {
                 }
             }
             FromGrantor::Checked(answer) => {
-                path.owed_check.take_if(|owed| *owed <= answer.number && answer.stopped.is_some());
+                if answer.stopped.is_some() {
+                    path.on_checked(now, answer.number);
+                }
                 self.outputs.push_back(Output::Checked(answer));
             }
+            FromGrantor::MajorityDistance(distance) => path.majority_distance = distance.into(),
             FromGrantor::Expect { cap, reader } => {
                 self.outputs.push_back(Output::Expect(cap, reader))
             }

@@ -173,8 +173,12 @@ impl<C> Link<C> {
     /// Moves to the best path. All work starts over there, so nothing in flight is lost.
     fn choose(&mut self, now: Instant) {
         let must_prove = self.path().is_some_and(|path| !path.is_sound());
-        let merit =
-            |it: &&Path| (it.merit(self.is_peer, must_prove), Some(it.device) == self.current);
+        let merit = |it: &&Path| {
+            let is_near = self.is_peer || !self.grantors.is_far(it.device);
+            let is_alone = it.leads() && self.grantors.stand_ins(it.device).next().is_none();
+            let is_wanted = is_near && (it.leads() == self.is_peer || is_alone);
+            (it.merit(is_wanted, must_prove), is_near, Some(it.device) == self.current)
+        };
         let best = self.grantors.paths().max_by_key(merit).map(|path| path.device);
         if best == self.current && best.is_some() {
             return;
@@ -247,13 +251,16 @@ impl<C> Link<C> {
         let (has_work, may_hang_up) =
             (!self.calls.is_empty(), !self.remembers && self.followed.is_empty());
         let rank = self.calls.rank(self.ends_access);
+        let has_stand_in = |leader: &Path| self.grantors.stand_ins(leader.device).next().is_some();
         match self.path() {
             _ if self.is_peer => Want::All,
             _ if self.grantors.is_idle && may_hang_up => Want::Only(None),
             None if !has_work && may_hang_up => Want::Only(None),
             None => Want::Search(rank),
             Some(_) if self.is_in_doubt(now) => Want::Search(rank),
-            Some(path) if path.leads() && !self.calls.is_joining() => Want::Search(Rank::Spare),
+            Some(path) if path.leads() && has_stand_in(path) && !self.calls.is_joining() => {
+                Want::Search(Rank::Spare)
+            }
             Some(_) if self.last_doubt.is_some_and(|at| now < at + IDLE) => Want::NoMore,
             Some(_) => Want::Only(self.current),
         }

@@ -1,8 +1,9 @@
 //! The scheduler, as a connection's task sees it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use countdown_model::Refusal;
+use countdown_model::query::Mirror;
 
 use super::Scheduler;
 use crate::connection::{ConnectionId, Frame, Purpose, Request, Settled};
@@ -39,6 +40,17 @@ impl<R: Clone> Scheduler<R> {
     /// The handshake has ended, or a direct connection has taken over from a relayed one.
     pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {
         self.pool.on_connected(id, is_relayed, now);
+    }
+
+    /// A direct connection to `peer` has shown its [distance](countdown_model::distance).
+    pub fn on_distance(&mut self, peer: PeerId, distance: Duration) {
+        self.pool[peer].site.measured = Some(distance);
+    }
+
+    /// New routes have named `peer`, with what the grantor can tell of its distance.
+    pub fn on_named(&mut self, peer: PeerId, named: &Mirror) {
+        let is_up = self.pool.is_up(peer);
+        self.pool[peer].site.on_named(named, is_up);
     }
 
     /// Acts on the time. Returns when to call again, or `None` to hang up. To be called while the

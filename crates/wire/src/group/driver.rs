@@ -7,9 +7,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use countdown_link::{Failure, Link, Output};
 use countdown_model::check::Check;
+use countdown_model::distance::Millis;
 use countdown_model::group::{Call, Hello, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, Refusal, Release};
@@ -60,6 +62,8 @@ pub struct Driver {
     memory: Memory,
     dials: BTreeMap<DeviceId, Dial>,
     connections: BTreeMap<DeviceId, Connection>,
+    /// The distance that each grantor was last told.
+    told: BTreeMap<DeviceId, Millis>,
     detour: Detour,
     subscriber: Option<mpsc::UnboundedSender<RefillEvent>>,
 }
@@ -68,12 +72,15 @@ impl Driver {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (network, leader) = (shared.network.clone(), *shared.leader.lock());
         let random = Box::new(move || network.random());
+        let mut link = Link::new(now(), leader, shared.store.is_some(), random);
+        link.set_distances(shared.distances.lock().clone());
         Self {
-            link: Link::new(now(), leader, shared.store.is_some(), random),
+            link,
             memory: Memory::new(shared.clone()),
             shared,
             dials: BTreeMap::new(),
             connections: BTreeMap::new(),
+            told: BTreeMap::new(),
             detour: Detour::default(),
             subscriber: None,
         }
@@ -110,7 +117,7 @@ impl Driver {
                 self.link.call(now, call, queued.map_or(now, Instant::into_std), reply)
             }
             Work::Refill(batch) => self.link.refill(now(), batch),
-            Work::Check(check) => self.link.check(check),
+            Work::Check(check) => self.link.check(now(), check),
             Work::Subscribe(subscriber) => self.subscriber = Some(subscriber),
             Work::Follow(cap, follows) => self.link.follow(now(), cap, follows),
         }
@@ -192,11 +199,23 @@ impl Driver {
         let (group, seen) = (self.shared.roster.lock().group, self.memory.seen);
         let hello = Hello::Device { group, seen, release: Release::THIS };
         connection.writer.push(&hello).expect("a hello fits a frame");
+        self.told.remove(&device);
+        if let Some(news) = self.measure(device, connection.reader.distance()) {
+            queue(&mut self.link, &mut connection, &news);
+        }
         for call in self.link.on_handshake(now(), device, seen) {
             queue(&mut self.link, &mut connection, &call);
         }
         let outcome = dial::greet(connection).map_ok(Dialed::Welcomed).boxed();
         self.dials.insert(device, Dial { outcome, has_socket: None });
+    }
+
+    /// Takes in a connection's `distance`. Gives the message for its grantor, if that is news there.
+    fn measure(&mut self, device: DeviceId, distance: Option<Duration>) -> Option<ToGrantor> {
+        self.link.on_distance(device, distance?);
+        self.memory.on_distances(self.link.distances());
+        let millis = Millis::from(distance?);
+        (self.told.insert(device, millis) != Some(millis)).then_some(ToGrantor::Distance(millis))
     }
 
     /// Lets the link decide, and carries that out. Returns when to look again.
@@ -230,6 +249,14 @@ impl Driver {
                 let connected = dial::connect(network(), member, rank, has_socket.clone());
                 let outcome = connected.map_ok(Dialed::Connected).boxed();
                 self.dials.insert(device, Dial { outcome, has_socket: Some(has_socket) });
+            }
+            // A handshake may have met a queue, so the distance is read again at each ping.
+            Output::Send(device, ToGrantor::Ping) => {
+                let distance = self.connections.get(&device).and_then(|it| it.reader.distance());
+                if let Some(news) = self.measure(device, distance) {
+                    self.send(device, &news);
+                }
+                self.send(device, &ToGrantor::Ping);
             }
             Output::Send(device, message) => self.send(device, &message),
             Output::Batch(device, batch) => {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_link::Distances;
 use countdown_model::group::{FromGrantor, Roster};
 use countdown_model::{DeviceId, Position, Refusal};
 use tokio::time::Instant;
@@ -106,6 +107,16 @@ impl Memory {
         let group = self.shared.roster.lock().group;
         if let Err(error) = store.keep_seen(group, self.seen) {
             tracing::debug!(%error, "cannot store the group's position");
+        }
+    }
+
+    pub fn on_distances(&self, distances: &Distances) {
+        let old = std::mem::replace(&mut *self.shared.distances.lock(), distances.clone());
+        if old != *distances
+            && let Some(Err(error)) =
+                self.shared.store.as_ref().map(|it| it.keep_distances(distances))
+        {
+            tracing::debug!(%error, "cannot store the grantors' distances");
         }
     }
 

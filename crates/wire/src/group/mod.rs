@@ -222,7 +222,10 @@ impl Group {
     ) -> Self {
         let (roster, (leader, cut_off_at, path, merger, followed, ends_access)) =
             (roster.into(), Default::default());
+        let inherited = first.as_ref().map(|first| first.distances.lock().clone());
+        let distances = inherited.or_else(|| Some(store.as_ref()?.kept_distances()));
         let shared = Shared {
+            distances: distances.unwrap_or_default().into(),
             network,
             roster,
             leader,

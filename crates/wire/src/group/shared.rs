@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use countdown_link::Distances;
 use countdown_model::check::Checked;
 use countdown_model::group::Roster;
 use countdown_model::refill::Notice;
@@ -30,6 +31,14 @@ pub trait GroupStore: Send + Sync {
     fn keep_leader(&self, _leader: DeviceId) -> io::Result<()> {
         Ok(())
     }
+    /// What a link has lately kept of the grantors' distances.
+    fn kept_distances(&self) -> Distances {
+        Distances::default()
+    }
+    /// More is known of the grantors' distances.
+    fn keep_distances(&self, _distances: &Distances) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// What a `RefillLink` hears.
@@ -48,6 +57,7 @@ pub(super) struct Shared {
     pub(super) roster: Mutex<Roster>,
     /// As last heard.
     pub(super) leader: Mutex<Option<DeviceId>>,
+    pub(super) distances: Mutex<Distances>,
     pub(super) seen_at_start: Position,
     pub(super) store: Option<Box<dyn GroupStore>>,
     /// The link that this one was made from. It stays connected, and so hears of changes first.

@@ -140,7 +140,7 @@ async fn call(
     let own = tls.clone();
     let handshake = move |tcp| {
         let tls = own.clone();
-        async move { tls.dial_over(tcp, device, Rank::Device).await }
+        async move { tls.dial_over_socket(tcp, device, Rank::Device).await }
     };
     let mut direct = meeting.connections(&theirs, handshake.clone());
     let mut connection = tokio::select! {

@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::long_paths::{Gauge, choose_congestion_control};
 use crate::reach::{Dialer, race};
 use crate::{Connection, Identity, Listener, Network, Progress, Rank};
 use buffered::BufferedStream;
@@ -100,6 +101,17 @@ impl Tls {
         let stream =
             connector.connect_with(name, stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
         Ok(Connection::new(remote, stream).counted_with(counts))
+    }
+
+    /// The same over a socket whose other end is `remote` itself, so that it tells the distance.
+    pub(crate) async fn dial_over_socket(
+        &self,
+        tcp: TcpStream,
+        remote: DeviceId,
+        rank: Rank,
+    ) -> io::Result<Connection> {
+        let gauge = Gauge::of(&tcp);
+        Ok(self.dial_over(tcp, remote, rank).await?.gauged_by(gauge))
     }
 
     /// Shakes hands with any device that proves its key, over a stream that is already open.
@@ -206,7 +218,7 @@ impl Tls {
         has_socket.fetch_or(tcp.is_ok(), Relaxed);
         let tcp = tuned(tcp?)?;
         look_up.map_or(Ok(()), |look_up| look_up.end_if_moved(&tcp, address))?;
-        self.dial_over(tcp, remote, rank).await.map_err(limiter::explain)
+        self.dial_over_socket(tcp, remote, rank).await.map_err(limiter::explain)
     }
 }
 
@@ -263,12 +275,13 @@ fn delay_acks(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_quickack(false)
 }
 
-/// Has a socket send at once, hold few unsent bytes, and notice that the other end is gone.
+/// Has a socket send at once, hold few unsent bytes, fill a long path, and notice that the other end is gone.
 pub fn tuned(tcp: TcpStream) -> io::Result<TcpStream> {
     let socket = SockRef::from(&tcp);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    choose_congestion_control(&tcp);
     Ok(tcp)
 }
 

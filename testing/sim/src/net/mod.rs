@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::DeviceId;
@@ -75,6 +76,8 @@ struct Wires {
     dice: Dice,
     checker: Arc<Mutex<Checker>>,
     latency: u64,
+    /// Puts hosts at sites. See [`Net::claim_sites`].
+    sites: Option<u64>,
     /// How many unread bytes of replies make a peer's flush wait.
     reply_buffer: usize,
     hosts: Vec<Host>,
@@ -135,6 +138,7 @@ impl Net {
         Self(Arc::new(Mutex::new(Wires {
             now: 0,
             latency,
+            sites: None,
             reply_buffer: dice.pick(&[500, 4_000, 64_000]),
             dice,
             checker,
@@ -147,6 +151,19 @@ impl Net {
             overheard: Overheard::default(),
             seats: Seats::default(),
         })))
+    }
+
+    /// Has connections tell of distances, as if the hosts were at three sites. Packets take no longer
+    /// for that, so every choice that follows from a distance is a wrong one.
+    pub fn claim_sites(&self, seed: u64) {
+        self.0.lock().sites = Some(seed);
+    }
+
+    fn distance(&self, ends: [HostId; 2]) -> Option<Duration> {
+        let seed = self.0.lock().sites?;
+        let place =
+            |host: HostId| [0, 20, 100][xxh3_64_with_seed(&[host as u8], seed) as usize % 3];
+        Some(Duration::from_millis(u64::abs_diff(place(ends[0]), place(ends[1]))))
     }
 
     /// Adds a machine that holds `device`'s key.

@@ -33,10 +33,15 @@ impl Network for Port {
 
     async fn dial(&self, endpoint: &Endpoint) -> io::Result<Connection> {
         let to = (0..self.net.hosts()).find(|&host| self.net.endpoint(host) == *endpoint);
-        let link = self.net.0.lock().open(self.host, to.ok_or(ErrorKind::HostUnreachable)?);
+        let to = to.ok_or(ErrorKind::HostUnreachable)?;
+        let link = self.net.0.lock().open(self.host, to);
         let socket = Socket { net: self.net.clone(), link, end: DIALER };
         timeout(HANDSHAKE_LIMIT, poll_fn(|context| socket.poll_connected(context))).await??;
-        Ok(Connection::new(endpoint.device, socket))
+        let connection = Connection::new(endpoint.device, socket);
+        Ok(match self.net.distance([self.host, to]) {
+            Some(distance) => connection.at_distance(distance),
+            None => connection,
+        })
     }
 
     async fn listen(&self, _: &str) -> io::Result<Listener> {

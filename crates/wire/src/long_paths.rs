@@ -1,0 +1,82 @@
+//! What the kernel knows of a socket's distance, and the congestion control for a long one.
+
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
+
+use nix::libc;
+use socket2::SockRef;
+use tokio::net::TcpStream;
+
+/// From here on a little loss holds CUBIC to a fraction of the link. At 0.1% it has 25 MB/s.
+const LONG: Duration = Duration::from_millis(2);
+
+/// Tells the distance to the other end of one connection.
+#[derive(Clone, Copy, Default)]
+pub enum Gauge {
+    #[default]
+    None,
+    /// The connection that has this gauge keeps the socket open.
+    Socket(RawFd),
+    Fixed(Duration),
+}
+
+impl Gauge {
+    /// Only the end that dialed has a true reading. The other's includes the time that this end
+    /// takes to answer, as it delays its acknowledgements.
+    pub fn of(tcp: &TcpStream) -> Self {
+        // Within one machine the kernel would time only its own pauses.
+        let is_remote = tcp.peer_addr().is_ok_and(|it| !it.ip().to_canonical().is_loopback());
+        if is_remote { Self::Socket(tcp.as_raw_fd()) } else { Self::None }
+    }
+
+    pub fn read(self) -> Option<Duration> {
+        match self {
+            Self::None => None,
+            Self::Socket(socket) => least_round_trip(socket),
+            Self::Fixed(distance) => Some(distance),
+        }
+    }
+}
+
+/// Has a long path use BBR in place of the kernel's own default, if that is allowed. Any other
+/// congestion control was somebody's choice, and stays.
+pub fn choose_congestion_control(tcp: &TcpStream) {
+    let socket = SockRef::from(tcp);
+    let is_stock = |name: Vec<u8>| name.starts_with(b"cubic") || name.starts_with(b"reno");
+    if Gauge::of(tcp).read() >= Some(LONG)
+        && socket.tcp_congestion().is_ok_and(is_stock)
+        && let Err(error) = socket.set_tcp_congestion(b"bbr")
+    {
+        tracing::debug!(%error, "a long path may not use BBR");
+    }
+}
+
+/// The least of the last five minutes.
+#[expect(unsafe_code, reason = "neither rustix, nix nor socket2 wraps TCP_INFO")]
+fn least_round_trip(socket: RawFd) -> Option<Duration> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds only integers, and the kernel writes at most `length` bytes of it.
+    let (result, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length), info)
+    };
+    // A handshake whose first packet was sent again gives no sample.
+    (result == 0 && info.tcpi_min_rtt != u32::MAX)
+        .then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_kernel_has_timed_a_new_socket_and_one_machine_has_no_distance() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let began = std::time::Instant::now();
+        let tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let timed = least_round_trip(tcp.as_raw_fd()).unwrap();
+        assert!(Duration::ZERO < timed && timed <= began.elapsed(), "{timed:?}");
+        assert_eq!(Gauge::of(&tcp).read(), None);
+    }
+}
