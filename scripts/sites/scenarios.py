@@ -1,0 +1,253 @@
+"""Each scenario builds a world of sites, and yields figures with the targets that they should meet."""
+
+from __future__ import annotations
+
+import json
+import statistics
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from world import MIB, Group, Network, late_percent, percentile, wait_until
+
+WINDOW = 64
+
+
+@dataclass
+class Figure:
+    name: str
+    value: float
+    at_most: float = float("inf")
+    at_least: float = 0
+
+    @property
+    def holds(self) -> bool:
+        return self.at_least <= self.value <= self.at_most
+
+
+@dataclass
+class Bench:
+    binary: Path
+    folder: Path
+
+    def studio_and_cloud(
+        self,
+        ms: int,
+        mbit: int = 0,
+        queue_ms: int = 50,
+        congestion: str = "cubic",
+        grantors: tuple[str, ...] = ("studio",) * 3,
+    ) -> tuple[Network, Group]:
+        """With the devices `desk` in the studio, and `node` in the cloud."""
+        network = Network(self.folder, ["studio", "cloud"], congestion)
+        network.join("studio", "cloud", ms, mbit, queue_ms)
+        group = Group(self.binary, self.folder, network, list(grantors))
+        group.admit("desk", "studio")
+        group.admit("node", "cloud")
+        return network, group
+
+    def three_sites(self) -> tuple[Network, Group]:
+        """A grantor at each. The nearest majority of `a` and `b` is 40 ms away."""
+        network = Network(self.folder, list("abc"), "cubic")
+        for one, other, ms in [("a", "b", 40), ("a", "c", 80), ("b", "c", 110)]:
+            network.join(one, other, ms)
+        return network, Group(self.binary, self.folder, network, list("abc"))
+
+
+Figures = Iterator[Figure]
+
+
+def own_mirrors(bench: Bench) -> Figures:
+    """Two caches in the cloud among thirty in the studio, 20 ms away."""
+    network, group = bench.studio_and_cloud(20)
+    far, near = group.peers("studio", 30), group.peers("cloud", 2)
+    group.share("reel", 16, 1)
+    group.mirror("reel", far + near, "--on-demand")
+
+    def farm() -> tuple[float, list[float]]:
+        caps = [group.grant("reel", "node") for _ in range(12)]
+        before = network.crossed("studio", "cloud")
+        jobs = [group.job("node", cap, "reel", "100/s", 4, 64) for cap in caps]
+        reads = [job.reads() for job in jobs]
+        crossed = network.crossed("studio", "cloud") - before
+        medians = [percentile(it, 0.5) for it in reads]
+        return 100 * crossed / (sum(map(len, reads)) * 64 * 1024), medians
+
+    farm()
+    crossed, medians = farm()
+    yield Figure("% of bytes that cross", crossed, at_most=1)
+    yield Figure("worst job's median ms", max(medians), at_most=10)
+
+
+def far_cache(bench: Bench) -> Figures:
+    """The studio reads from its full mirror, before and after the cloud gets a cache."""
+    network, group = bench.studio_and_cloud(40, 200)
+    group.share("reel", 24, 2)
+    group.mirror("reel", group.peers("studio", 1))
+    cache = group.peers("cloud", 1)
+    for when in ["before", "after"]:
+        caps = [group.grant("reel", "desk") for _ in range(5)]
+        before = network.crossed("studio", "cloud")
+        jobs = [group.job("desk", cap, "reel", "100/s", 4, 16) for cap in caps[1:]]
+        reads = [read for job in jobs for read in job.reads()]
+        group.run("desk", "get", caps[0], bench.folder / when)
+        yield Figure(f"p99 ms {when}", percentile(reads, 0.99), at_most=20)
+        crossed = network.crossed("studio", "cloud") - before
+        group.mirror("reel", cache, "--on-demand")
+    yield Figure("MB that cross", crossed / 1e6, at_most=0.5)
+
+
+def cold_caches(bench: Bench) -> Figures:
+    """Sixteen jobs read the same files through eight cold caches. The source is the publisher, and
+    then a full mirror in the studio while the publisher is off."""
+    network, group = bench.studio_and_cloud(40, 1000)
+    caches, store = group.peers("cloud", 8) + group.peers("studio", 2), group.peers("studio", 1)
+    for share in ["publisher", "mirror"]:
+        group.share(share, 16, 1)
+        group.mirror(share, caches, "--on-demand")
+    group.mirror("mirror", store)
+    for share in ["publisher", "mirror"]:
+        caps = [group.grant(share, "node") for _ in range(16)]
+        if share == "mirror":
+            group.stop("admin")
+        before = network.crossed("studio", "cloud")
+        jobs = [group.job("node", cap, share, "50/s", 4, 256) for cap in caps]
+        reads = [read for job in jobs for read in job.reads()]
+        times = (network.crossed("studio", "cloud") - before) / (16 * MIB)
+        yield Figure(f"times that bytes cross from a {share}", times, at_most=1.3)
+        yield Figure("% late", late_percent(reads))
+        yield Figure("refused", sum(it.outcome != "ok" for it in reads), at_most=0)
+
+
+def one_leaf(bench: Bench) -> Figures:
+    """One job reads as fast as it can, beside two mirrors. The other sites have mirrors too."""
+    _, group = bench.three_sites()
+    group.admit("node", "a")
+    group.share("reel", 32, 1)
+    group.mirror("reel", group.peers("a", 2) + group.peers("b", 1) + group.peers("c", 1))
+    reads = group.job("node", group.grant("reel", "node"), "reel", "128", 8, 4).reads(3)
+    rate = sum(it.outcome == "ok" for it in reads) / 5
+    yield Figure("% of a window for each round trip", 100 * rate / (WINDOW / 0.04), at_least=85)
+
+
+def far_leader(bench: Bench) -> Figures:
+    """Two grantors are in the studio. Restarts give the lead to the third, 80 ms away."""
+    _, group = bench.studio_and_cloud(80, grantors=("studio", "studio", "cloud"))
+    group.share("reel", 8, 1)
+    cap = group.grant("reel", "desk")
+
+    def grants_ms() -> list[float]:
+        words = ["grant", "reel", "--to", "desk", "--reads", 1]
+        return [group.time_ms("admin", *words) for _ in range(20)]
+
+    yield Figure("mean ms of a grant", statistics.mean(grants_ms()), at_most=40)
+    # Whichever near grantor lacks an entry cannot win.
+    while (leader := group.leader()) != "g2":
+        other = "g1" if leader == "g0" else "g0"
+        group.stop(other)
+        group.grant("reel", "desk")
+        group.stop(leader or "g1")
+        group.start_grantor(other)
+        wait_until(group.leader)
+        group.start_grantor(leader or "g1")
+    job = group.job("desk", cap, "reel", "200/s", 12, 4)
+    moved = wait_until(lambda: group.leader() in ("g0", "g1"), 12)
+    yield Figure("seconds until the lead moves", moved, at_most=30)
+    leaders = group.metric("g0", "grantor_leaders_total")
+    yield Figure("% late meanwhile", late_percent(job.reads(2)), at_most=0)
+    yield Figure("mean ms of a grant then", statistics.mean(grants_ms()), at_most=40)
+    yield Figure("further moves", group.metric("g0", "grantor_leaders_total") - leaders, at_most=0)
+
+
+def lossy_link(bench: Bench, congestion: str, at_least: float) -> Figures:
+    network, group = bench.studio_and_cloud(40, 300, congestion=congestion)
+    group.share("reel", 30, 12)
+    network.lose("studio", "cloud", 0.1)
+    tools = {
+        "get": ["get", group.grant("reel", "node"), bench.folder / "copy"],
+        "run": ["run", group.grant("reel", "node"), "--", "sh", "-c", 'cat "$COUNTDOWN_INPUT"/*'],
+    }
+    for tool, words in tools.items():
+        quiet = subprocess.DEVNULL
+        reader = subprocess.Popen(group.command("node", *words), stdout=quiet, stderr=quiet)
+        time.sleep(4)
+        before = network.crossed("studio", "cloud")
+        time.sleep(4)
+        rate = (network.crossed("studio", "cloud") - before) / 4e6
+        reader.terminate()
+        reader.wait()
+        yield Figure(f"MB/s of {tool}", rate, at_least=at_least)
+
+
+def loss(bench: Bench) -> Figures:
+    """40 ms, 37 MB/s and 0.1% loss, between hosts whose default is CUBIC."""
+    return lossy_link(bench, "cubic", 30)
+
+
+def loss_without_bbr(bench: Bench) -> Figures:
+    """The same where no socket may choose BBR."""
+    return lossy_link(bench, "lock cubic", 16)
+
+
+def copy_beside_farm(bench: Bench) -> Figures:
+    """A farm reads from its own mirror, which copies another share through a queue of 100 ms."""
+    _, group = bench.studio_and_cloud(40, 200, queue_ms=100)
+    mirror = group.peers("cloud", 1)
+    group.share("reel", 8, 1)
+    group.mirror("reel", mirror)
+    group.share("next", 16, 12)
+    caps = [group.grant("reel", "node") for _ in range(4)]
+    jobs = [group.job("node", cap, "reel", "600/s", 18, 4) for cap in caps]
+    time.sleep(4)
+    began = time.monotonic()
+    group.mirror("next", mirror)
+    ended = time.monotonic()
+    reads = [read for job in jobs for read in job.reads() if began <= read.due < ended]
+    yield Figure("% late", late_percent(reads), at_most=0.1)
+    yield Figure("copy's % of the link", 100 * 16 * 12 * MIB / (ended - began) / 25e6, at_least=50)
+
+
+def site_cut_off(bench: Bench) -> Figures:
+    """Each of three sites has a grantor, two mirrors and a job. Site `c` is cut off for 5 s, and a
+    second job there is revoked meanwhile."""
+    network, group = bench.three_sites()
+    group.share("reel", 8, 1)
+    group.mirror("reel", [peer for site in "abc" for peer in group.peers(site, 2)])
+    for site in "abc":
+        group.admit(f"node-{site}", site)
+    holders = ["node-a", "node-b", "node-c", "node-c"]
+    caps = [group.grant("reel", holder) for holder in holders]
+    jobs = [group.job(it, cap, "reel", "200/s", 14, 4) for it, cap in zip(holders, caps, strict=True)]
+    time.sleep(4)
+    for site in "ab":
+        network.lose(site, "c", 100)
+    cut_at = time.monotonic()
+    receipt = json.loads(group.run("admin", "--json", "revoke", caps[-1]))
+    time.sleep(cut_at + 5 - time.monotonic())
+    for site in "ab":
+        network.lose(site, "c", 0)
+    healed_at = time.monotonic()
+    *others, inside, revoked = (job.reads(3) for job in jobs)
+    yield Figure("% late elsewhere", late_percent(others[0] + others[1]), at_most=0.5)
+    served = [it.ended for it in inside if it.outcome == "ok"]
+    # Answers that had passed the router take up to 55 ms to arrive.
+    yield Figure("served inside", sum(cut_at + 0.1 < it < healed_at for it in served), WINDOW)
+    leak = sum(it.outcome == "ok" and it.ended > cut_at + 0.1 for it in revoked)
+    yield Figure("leak", leak, at_most=min(WINDOW, receipt["outstanding"]))
+    back = min((it for it in served if it > healed_at), default=float("inf"))
+    yield Figure("seconds to recover", back - healed_at, at_most=1)
+
+
+SCENARIOS: list[Callable[[Bench], Figures]] = [
+    own_mirrors,
+    far_cache,
+    cold_caches,
+    one_leaf,
+    far_leader,
+    loss,
+    loss_without_bbr,
+    copy_beside_farm,
+    site_cut_off,
+]
