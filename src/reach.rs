@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use countdown_model::distance::SITE;
 use countdown_model::group::Endpoint;
 use countdown_model::query::DeviceView;
 use countdown_model::read::{FromPeer, ToPeer};
@@ -78,6 +79,12 @@ pub async fn is_relaying(tls: &Tls, relay: &RelayView) -> bool {
 }
 
 impl Pong {
+    /// In milliseconds, if the peer is at another site.
+    pub fn far_ms(&self) -> Option<u128> {
+        let distance = self.connection.reader.distance().filter(|_| !self.connection.is_relayed());
+        distance.filter(|it| *it > SITE).map(|it| it.as_millis())
+    }
+
     pub async fn path(mut self) -> Path {
         let shortcut = timeout(SHORTCUT_LIMIT, self.connection.shortcut()).await.ok().flatten();
         if self.connection.is_relayed() && shortcut.is_none() {

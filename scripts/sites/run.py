@@ -43,7 +43,7 @@ def main() -> bool:
     parser.add_argument("scenarios", nargs="*", help=f"any of {', '.join(BY_NAME)}")
     parser.add_argument("--at-once", type=int, default=3)
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
-    given = parser.parse_args()
+    given = parser.parse_intermixed_args()
     if unknown := set(given.scenarios) - set(BY_NAME):
         parser.error(f"no such scenario: {', '.join(unknown)}")
     if given.inside:

@@ -45,6 +45,9 @@ pub struct Serve {
     /// The most disk for what this peer fetches on demand [default: a quarter of what is free]
     #[arg(long, value_name = "SIZE", value_parser = input::size)]
     cache_size: Option<u64>,
+    /// The most bytes a second for this peer's full copies [default: what delays no check]
+    #[arg(long, value_name = "SIZE", value_parser = copy_rate)]
+    copy_rate: Option<u64>,
     /// Serve Prometheus /metrics and /health here
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     metrics: Option<String>,
@@ -56,6 +59,14 @@ pub struct Serve {
     // those who must account for each file. See journal/misbehaving-members.md.
     #[arg(long, value_name = "FILE")]
     read_log: Option<PathBuf>,
+}
+
+/// A copy that brings no block in a minute counts as stuck, and several may take turns.
+fn copy_rate(text: &str) -> Result<u64, String> {
+    match input::size(text)? {
+        rate @ 250_000.. => Ok(rate),
+        _ => Err("a copy needs at least 250KB a second".into()),
+    }
 }
 
 impl Serve {
@@ -128,7 +139,7 @@ impl Serve {
             let address = peer.address();
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
             let replicator = Replicator::new(client.clone(), library.clone(), context.home.clone());
-            let replicator = replicator.beside(on_demand.clone());
+            let replicator = replicator.beside(on_demand.clone()).at_most(self.copy_rate);
             let standby = Standby::new(context.tls()?, peer.entrance());
             let page = async || {
                 // It reads the withdrawn files again, and their disk may hang.

@@ -24,6 +24,9 @@ const PROBES: usize = 256;
 /// The grantors are not asked at the same instant, so a smaller difference means nothing.
 const LAGGING_ENTRIES: u64 = 1_000;
 
+const NO_BBR: &str = "It may not use BBR, so it sends to other sites more slowly if packets are lost. \
+                      To allow that, run `sudo modprobe tcp_bbr`.";
+
 #[derive(clap::Args)]
 pub struct Status {}
 
@@ -75,6 +78,8 @@ struct PeerRow {
     address: Option<String>,
     state: PeerState,
     path: Option<Path>,
+    /// The round trip from here, if it is at another site.
+    distance_ms: Option<u128>,
     version: Option<String>,
     holding: u64,
 }
@@ -172,6 +177,7 @@ impl Report {
         let peer_rows = peers.iter().map(|row| {
             let address = escape(row.address.as_deref().unwrap_or("-")).into();
             let path = row.path.map_or("-".into(), word);
+            let path = row.distance_ms.map_or(path.clone(), |ms| format!("{path}, {ms} ms"));
             let version = row.version.clone().unwrap_or("-".into());
             vec![row.name.to_string(), address, word(row.state), number(row.holding), path, version]
         });
@@ -191,6 +197,10 @@ impl Report {
             ));
         }
         lines.extend(this_device.iter().flat_map(|reach| [String::new(), reach.describe()]));
+        let has_far_peers = peers.iter().any(|row| row.distance_ms.is_some());
+        if this_device.is_some() && has_far_peers && countdown_wire::lacks_bbr() {
+            lines.push(NO_BBR.into());
+        }
         if !self.withdrawn.is_empty() || !troubled_watches.is_empty() {
             lines.push(String::new());
             lines.extend(troubled_watches.iter().map(TroubledWatch::to_string));
@@ -257,8 +267,9 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
         };
         let DeviceView { name, address, holding, .. } = peer.clone();
         let version = pong.as_ref().map(|pong| pong.release.to_string());
+        let distance_ms = pong.as_ref().and_then(Pong::far_ms);
         let path = OptionFuture::from(pong.map(Pong::path)).await;
-        PeerRow { name, address, state, path, version, holding }
+        PeerRow { name, address, state, path, distance_ms, version, holding }
     });
     let relay_rows = relays.iter().map(async |relay| {
         let state = if reach::is_relaying(tls, relay).await { "relaying" } else { "unreachable" };

@@ -48,6 +48,7 @@ pub struct Capability {
     tag: u64,
     uses_earlier_listings: bool,
     pub(crate) alongside: Option<Arc<dyn crate::Alongside>>,
+    pub(crate) pace: Option<Arc<crate::CopyPace>>,
     /// When the caller asked, for the first request of a call that has started over in this version.
     pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
     /// When a call began that can start over in a later version, for as long as that call lasts.
@@ -154,6 +155,7 @@ impl Capability {
             tag: 0,
             uses_earlier_listings: true,
             alongside: None,
+            pace: None,
             began: None,
             movable_call: Weak::new(),
         }

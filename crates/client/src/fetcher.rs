@@ -38,6 +38,8 @@ pub struct Fetcher {
     /// A reader that has lately missed in each folder.
     folders: Mutex<Lru<SharePath, CapId>>,
     is_closed: RwLock<bool>,
+    /// The mirror keeps no full copy of the share, so it may wait for one on behalf of another mirror.
+    is_only_a_cache: bool,
     /// The latest fetch of each target that the scheduler has.
     open: Mutex<HashMap<Target, ReadId>>,
 }
@@ -85,8 +87,14 @@ impl Fetcher {
             readers: Mutex::new(lru()),
             folders: Mutex::new(lru()),
             is_closed: false.into(),
+            is_only_a_cache: false,
             open: Mutex::default(),
         }
+    }
+
+    /// Says whether the mirror keeps no full copy of any path of the share.
+    pub fn only_a_cache(self, is_only_a_cache: bool) -> Self {
+        Self { is_only_a_cache, ..self }
     }
 
     /// Gets the leaves for this many sources ahead of any fetch.
@@ -107,7 +115,7 @@ impl Fetcher {
 
     /// Has `operation` served in the version `root`, for a read under `reader`. Returns the first reply
     /// that `verify` accepts, and gives up after a second in which no source answers. It first calls
-    /// `on_routed` with whether it will ask only the publisher.
+    /// `on_routed` with whether it will ask only those that it would for another mirror.
     pub async fn fetch<T>(
         &self,
         (reader, root): (CapId, Hash),
@@ -206,8 +214,11 @@ impl Fetcher {
             Operation::Read { length, known_entry: true, .. } => Some(length),
             _ => None,
         };
-        let is_direct = route.candidates.iter().all(|it| it.role == Role::Publisher);
-        on_routed(is_direct && route.table.routes.wider.is_none());
+        let asks_publisher = route.candidates.iter().all(|it| it.role == Role::Publisher);
+        on_routed(match asks_publisher {
+            true => route.table.routes.wider.is_none(),
+            false => self.is_only_a_cache && route.has_only_remote_sources(),
+        });
         let request =
             Request { cap: any, version: Some(number(root)), ..capability.request(operation) };
         let (deadline, table) = (Instant::now() + FETCH_LIMIT, route.table.clone());
@@ -237,7 +248,7 @@ impl Fetcher {
         path: &SharePath,
     ) -> Result<(Capability, Arc<Route>), Refusal> {
         let folder = path.parent().unwrap_or_default();
-        // Another mirror's leaf is told only of the publisher, and must keep to that.
+        // Another mirror's leaf is told only of sources that cannot wait for it, and must keep to those.
         let earlier = if is_for_a_mirror {
             reader
         } else {

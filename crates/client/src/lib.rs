@@ -82,7 +82,7 @@ pub use countdown_copies::{
 pub use countdown_scheduler::Depth;
 pub use deletion::{Cleared, Deletion};
 pub use described::Described;
-pub use download::{Alongside, Reply};
+pub use download::{Alongside, CopyPace, Reply};
 pub use fetcher::{Fetcher, Reach};
 pub use fixed_file::FixedFile;
 pub use invitation::Invitation;

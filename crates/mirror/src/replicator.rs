@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_client::Client;
+use countdown_client::{Client, CopyPace};
 use countdown_content::{Library, Progress};
 use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
@@ -41,6 +41,7 @@ pub struct Replicator {
     pub(crate) stand_in: Option<OnDemand>,
     pub(crate) permits: Permits,
     pub(crate) copying: CopyTurns,
+    pub(crate) pace: Arc<CopyPace>,
 }
 
 /// How many files of an appointment a peer has.
@@ -61,13 +62,18 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        let (stand_in, permits, copying) = Default::default();
-        Self { client, library, home, stand_in, permits, copying }
+        let (stand_in, permits, copying, pace) = Default::default();
+        Self { client, library, home, stand_in, permits, copying, pace }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
     pub fn beside(self, stand_in: OnDemand) -> Self {
         Self { stand_in: Some(stand_in), ..self }
+    }
+
+    /// Has all its copies together take no more than so many bytes a second, if there is a `limit`.
+    pub fn at_most(self, limit: Option<u64>) -> Self {
+        Self { pace: Arc::new(CopyPace::new(limit)), ..self }
     }
 
     /// Keeps every copy whole and up to date, for ever. It looks at the ledger now, each time that

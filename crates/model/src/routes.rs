@@ -61,6 +61,12 @@ pub struct Mirror {
 }
 
 impl Mirror {
+    /// Whether one on-demand mirror fetches from it for its neighbours: it is the publisher, or a
+    /// full copy at another site.
+    pub fn is_remote_source(&self) -> bool {
+        self.role == Role::Publisher || self.role == Role::Copy && self.distance.is_far()
+    }
+
     /// How far a reader takes it to be, until it has dialed it. A publisher may be a laptop
     /// anywhere, so only a mirror gets the benefit of the doubt.
     pub fn likely_distance(&self) -> Duration {

@@ -180,7 +180,8 @@ impl Appointments {
                     fetcher
                 }
                 None => {
-                    let fetcher = Fetcher::new(self.client.clone(), new.share.clone());
+                    let fetcher = Fetcher::new(self.client.clone(), new.share.clone())
+                        .only_a_cache(new.copied.is_none());
                     new.on_demand.iter().for_each(|_| fetcher.prepare(FIRST_SOURCES));
                     Arc::new(fetcher)
                 }

@@ -71,8 +71,9 @@ pub struct Subject {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sources {
     Any,
-    /// For a read by another mirror. That read joins no other kind of fetch, which might wait for it.
-    Publisher,
+    /// For a read by another mirror: the publisher, and for a mere cache the full copies at other sites.
+    /// That read joins no other kind of fetch, which might wait for it.
+    Upstream,
 }
 
 /// What one fetch brings. Pieces come with their file's entry, if that is not held.
@@ -224,13 +225,8 @@ impl Fetches {
         let (number, (claim, end)) = (self.begun.fetch_add(1, Relaxed), oneshot::channel());
         // If the copy fails, the read misses again and has a fetch of its own.
         let flight = end.map(|_| Ok(())).boxed().shared();
-        let under_way = UnderWay {
-            number,
-            part,
-            sources: Some(Sources::Publisher),
-            flight,
-            claim: Some(claim),
-        };
+        let under_way =
+            UnderWay { number, part, sources: Some(Sources::Upstream), flight, claim: Some(claim) };
         self.flights.lock().entry(key.clone()).or_default().push(under_way);
         Some(Claim { fetches: self, key, number })
     }
@@ -272,8 +268,7 @@ impl Fetches {
 
     /// New fetches may span a `gap` of pieces that are not lacking.
     fn plan(&self, flights: &Flights, subject: &Subject, wanted: &Part, gap: u64) -> Plan {
-        let is_safe =
-            |sources: Sources| sources == subject.sources || sources == Sources::Publisher;
+        let is_safe = |sources: Sources| sources == subject.sources || sources == Sources::Upstream;
         let under_way = flights.get(&subject.key()).into_iter().flatten();
         let under_way = under_way.filter(|it| is_safe(it.sources.unwrap_or(Sources::Any)));
         let file = self.cache.entry(subject.version, &subject.path);
@@ -332,7 +327,7 @@ impl Fetches {
             fetched
         });
         let flight = task.map(|joined| joined.unwrap_or(Err(Refusal::NotHere))).boxed().shared();
-        let sources = Some(subject.sources).filter(|it| *it == Sources::Publisher);
+        let sources = Some(subject.sources).filter(|it| *it == Sources::Upstream);
         let under_way = UnderWay { number, part, sources, flight: flight.clone(), claim: None };
         flights.entry(subject.key()).or_default().push(under_way);
         flight
@@ -348,9 +343,9 @@ impl Fetches {
         self.routed.notify_waiters();
     }
 
-    /// If the fetch `is_direct`, it asks only the publisher, so other mirrors' reads may wait for it.
+    /// If the fetch `is_direct`, it asks only those sources, so other mirrors' reads may wait for it.
     fn on_routed(&self, key: &Key, number: u64, is_direct: bool) {
-        let sources = if is_direct { Sources::Publisher } else { Sources::Any };
+        let sources = if is_direct { Sources::Upstream } else { Sources::Any };
         let flights = &mut *self.flights.lock();
         let fetch = flights.get_mut(key).into_iter().flatten().filter(|it| it.number == number);
         fetch.for_each(|it| it.sources = it.sources.or(Some(sources)));
@@ -393,7 +388,7 @@ impl Fetches {
             verify(body)
         };
         let (reader, is_for_a_mirror) =
-            ((subject.reader, subject.version.1), subject.sources == Sources::Publisher);
+            ((subject.reader, subject.version.1), subject.sources == Sources::Upstream);
         subject.fetcher.fetch(reader, is_for_a_mirror, operation, on_routed, verify).await
     }
 }
@@ -418,13 +413,13 @@ impl Subject {
     /// Which of its sources answer.
     pub async fn reach(&self) -> Option<Reach> {
         self.fetcher
-            .reach((self.reader, self.version.1), self.sources == Sources::Publisher, &self.path)
+            .reach((self.reader, self.version.1), self.sources == Sources::Upstream, &self.path)
             .await
     }
 
     pub async fn publisher_silence(&self) -> Duration {
         let (version, is_for_a_mirror) =
-            ((self.reader, self.version.1), self.sources == Sources::Publisher);
+            ((self.reader, self.version.1), self.sources == Sources::Upstream);
         self.fetcher
             .publisher_silence(version, is_for_a_mirror, &self.path)
             .await
@@ -434,7 +429,7 @@ impl Subject {
     /// Whether another mirror's read cannot yet tell if it may join a fetch of its path. Routes come
     /// from the grantors, so waiting for one makes no cycle.
     fn awaits_a_route(&self, flights: &Flights) -> bool {
-        self.sources == Sources::Publisher
+        self.sources == Sources::Upstream
             && flights.get(&self.key()).into_iter().flatten().any(|it| it.sources.is_none())
     }
 

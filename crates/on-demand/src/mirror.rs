@@ -74,7 +74,7 @@ impl Mirror {
             reader: cap,
             version: (terms.share, terms.root),
             path: operation.path()?.clone(),
-            sources: if terms.for_mirror { Sources::Publisher } else { Sources::Any },
+            sources: if terms.for_mirror { Sources::Upstream } else { Sources::Any },
         })
     }
 }

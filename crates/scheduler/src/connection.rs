@@ -1,7 +1,7 @@
 //! The requests on one connection, and the frames that wait to leave by it.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use countdown_model::limits;
 use countdown_model::read::ToPeer;
@@ -42,6 +42,8 @@ pub struct Connection<R> {
     pub dialed_at: Instant,
     /// `None` until the handshake ends.
     pub timer: Option<SilenceTimer>,
+    /// What that took.
+    pub handshake: Option<Duration>,
     pub silent_since: Option<Instant>,
     /// When it was dialed, or last ended a silence.
     pub spoke_at: Instant,
@@ -98,6 +100,7 @@ impl<R> Connection<R> {
             number,
             purpose,
             dialed_at: now,
+            handshake: None,
             timer: None,
             silent_since: None,
             spoke_at: now,

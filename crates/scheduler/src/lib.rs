@@ -25,6 +25,7 @@ mod silence;
 mod site;
 mod speed;
 pub mod timing;
+mod yielding;
 
 pub use connection::{ConnectionId, Frame, Settled};
 pub use in_flight::InFlight;
@@ -34,3 +35,4 @@ pub use read::{
     Candidate, Event, Manner, Outlook, Prospect, ReadId, Reply, Wanted, is_passing, is_unable,
 };
 pub use scheduler::{Depth, Scheduler};
+pub use yielding::Yielding;

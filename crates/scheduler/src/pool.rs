@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
 
 use countdown_model::DeviceId;
+use countdown_model::distance::SITE;
 use countdown_model::read::ToPeer;
 
 use crate::connection::{Connection, ConnectionId, Purpose};
@@ -14,6 +15,9 @@ use crate::timing::{IDLE, MAX_PATIENCE, MAX_STALL, MIN_SILENCE, SLOW_MIB, TICK};
 
 /// One TCP connection cannot fill a long link, nor one task at the peer a quick one. A fourth gained nothing.
 const MAX_LONG_CONNECTIONS: usize = 3;
+/// The same on a long path that loses packets, from a host that may not use BBR. CUBIC then keeps each
+/// connection to some 60 KB for each round trip, however empty the link is.
+const MAX_LOSSY_CONNECTIONS: usize = 16;
 
 /// What the scheduler's owner must do.
 pub enum Output<R> {
@@ -191,10 +195,23 @@ impl<R> Pool<R> {
         let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
         let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
         let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
-        if is_wide && has_queue && count < most {
+        let is_busy = least.is_some_and(|(bytes, _)| bytes > 0) && count < MAX_LOSSY_CONNECTIONS;
+        if is_wide && has_queue && count < most || is_busy && self.is_held_by_loss(id) {
             self.dial(id, Purpose::Extra, now);
         }
         Some(least.map_or(main, |(_, number)| ConnectionId { number, ..main }))
+    }
+
+    /// Whether each connection to a far peer is slow although the path has no queue. Each handshake
+    /// looks for one, so they are made in turn. One slow handshake may only have lost a packet.
+    fn is_held_by_loss(&self, id: PeerId) -> bool {
+        let (peer, all) = (&self[id], &self.connections[id.0]);
+        let Some(distance) = peer.site.measured.filter(|it| *it > SITE) else { return false };
+        let is_slow = |per_mib| 8 * distance < per_mib && per_mib < 40 * distance;
+        let has_met_queue = |it: &&Connection<R>| it.handshake > Some(distance * 5 / 2 + SITE);
+        peer.pace.per_mib().is_some_and(is_slow)
+            && all.iter().all(|it| it.handshake.is_some())
+            && all.iter().filter(has_met_queue).count() < 2
     }
 
     pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {
@@ -203,7 +220,8 @@ impl<R> Pool<R> {
         let earlier = connection.timer.as_ref().map(|it| 2 * it.round_trip().min());
         let (dialed_at, purpose) = (connection.dialed_at, connection.purpose);
         let handshake = earlier.unwrap_or(now - dialed_at);
-        connection.timer = Some(SilenceTimer::new(handshake, now));
+        (connection.timer, connection.handshake) =
+            (Some(SilenceTimer::new(handshake, now)), Some(handshake));
         if handshake > MIN_SILENCE {
             // The handshake may have sat out a pause. A ping corrects the guess that it gave.
             connection.is_probed = true;

@@ -267,7 +267,7 @@ impl GroupStore for Home {
     fn keep_distances(&self, distances: &Distances) -> io::Result<()> {
         let Distances { measured, outrun } = distances.clone();
         let surveyed = Surveyed { at: SystemTime::now(), measured, outrun };
-        self.keep(DISTANCES_FILE, move |home, name| home.jot(name, &surveyed))
+        self.keep(DISTANCES_FILE, move |home, name| home.save_unsynced(name, |_| Ok(surveyed)))
     }
 }
 
@@ -284,4 +284,22 @@ impl NameStore for Home {
 
 fn encode<T: Serialize>(contents: &T) -> io::Result<Vec<u8>> {
     Ok(serde_json::to_vec_pretty(&Versioned { format: FORMAT, contents })?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_process_has_the_distances_of_five_grantors() {
+        let folder = tempfile::tempdir().unwrap();
+        let measured = (0..4).map(|it| (DeviceId([it; 32]), Millis(150))).collect();
+        let distances = Distances { measured, outrun: [DeviceId([4; 32])].into() };
+        // A slow disk fails the call, and gets the file later.
+        let _ = Home::new(folder.path()).keep_distances(&distances);
+        while !folder.path().join(DISTANCES_FILE).exists() {
+            std::thread::yield_now();
+        }
+        assert_eq!(Home::new(folder.path()).kept_distances(), distances);
+    }
 }

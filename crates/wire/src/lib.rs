@@ -24,6 +24,7 @@ pub use frame::{Connection, FrameReader, FrameWriter, decode};
 pub use group::{Group, GroupStore, RefillEvent, RefillLink, Subscription};
 pub use home::Home;
 pub use identity::{Identity, Signature};
+pub use long_paths::lacks_bbr;
 pub use network::{Listener, Network};
 pub use pauses::{RunTime, again_if_paused};
 pub use progress::Progress;

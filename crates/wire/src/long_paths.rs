@@ -1,10 +1,11 @@
 //! What the kernel knows of a socket's distance, and the congestion control for a long one.
 
+use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use nix::libc;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::TcpStream;
 
 /// From here on a little loss holds CUBIC to a fraction of the link. At 0.1% it has 25 MB/s.
@@ -41,14 +42,23 @@ impl Gauge {
 /// Has a long path use BBR in place of the kernel's own default, if that is allowed. Any other
 /// congestion control was somebody's choice, and stays.
 pub fn choose_congestion_control(tcp: &TcpStream) {
-    let socket = SockRef::from(tcp);
-    let is_stock = |name: Vec<u8>| name.starts_with(b"cubic") || name.starts_with(b"reno");
     if Gauge::of(tcp).read() >= Some(LONG)
-        && socket.tcp_congestion().is_ok_and(is_stock)
-        && let Err(error) = socket.set_tcp_congestion(b"bbr")
+        && let Err(error) = replace_stock_with_bbr(&SockRef::from(tcp))
     {
         tracing::debug!(%error, "a long path may not use BBR");
     }
+}
+
+/// Whether this user's long paths must make do with CUBIC or Reno.
+pub fn lacks_bbr() -> bool {
+    Socket::new(Domain::IPV4, Type::STREAM, None)
+        .is_ok_and(|it| replace_stock_with_bbr(&it).is_err())
+}
+
+fn replace_stock_with_bbr(socket: &Socket) -> io::Result<()> {
+    let name = socket.tcp_congestion()?;
+    let is_stock = name.starts_with(b"cubic") || name.starts_with(b"reno");
+    if is_stock { socket.set_tcp_congestion(b"bbr") } else { Ok(()) }
 }
 
 /// The least of the last five minutes.

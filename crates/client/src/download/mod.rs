@@ -4,6 +4,7 @@ mod alongside;
 mod base;
 mod earlier;
 mod earlier_modes;
+mod pace;
 mod remote;
 
 use std::collections::HashMap;
@@ -14,6 +15,7 @@ pub use alongside::{Alongside, Reply};
 use countdown_content::FileEntry;
 use countdown_copies::{Existing, Extras, Inventory, KeptCopy, Progress, Shortfall};
 use countdown_model::{Hash, Refusal, Scope, SharePath};
+pub use pace::CopyPace;
 
 use crate::Capability;
 

@@ -77,6 +77,7 @@ impl Remote for Capability {
         offset: u64,
     ) -> Result<Bytes, Refusal> {
         self.remember_entry(path, entry);
+        self.take_turn(path, entry.size.saturating_sub(offset).min(BLOCK_BYTES)).await;
         Capability::block(self, path, offset).await
     }
 
@@ -92,6 +93,7 @@ impl Remote for Capability {
             Some((ProvenRuns::verify(entry, probe.piece, length, &body).ok()?, body))
         };
         self.remember_entry(path, entry);
+        self.take_turn(path, length.into()).await;
         let operation = Operation::Read { path: path.clone(), offset, length, known_entry: true };
         self.fetch(path, self.known(path), operation, &verify).await
     }

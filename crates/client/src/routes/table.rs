@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use countdown_model::following::Named;
+use countdown_model::group::Endpoint;
 use countdown_model::query::{Breadth, Mirror, Role, Routes, affinity};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, SharePath};
@@ -143,7 +144,7 @@ impl Table {
         let (mirrors, is_revealed) = (&self.routes.mirrors, self.terms().scope.reveals(path));
         let near = if is_revealed { self.index.near(path) } else { (0..mirrors.len()).collect() };
         let place = |position: usize| {
-            let Mirror { scope, role, endpoint, .. } = &mirrors[position];
+            let mirror @ Mirror { scope, role, .. } = &mirrors[position];
             let is_below =
                 || *role != Role::OnDemand && (!is_revealed || scope.leads_through(path));
             let tier = if is_revealed && (scope.covers(path) || scope.frame_above(path).is_some()) {
@@ -152,22 +153,26 @@ impl Table {
                 is_below().then_some(BELOW)?
             };
             let (peer, is_whole) = (self.peers[position], self.index.is_whole(position));
-            is_wanted(*role)
-                .then_some((Candidate { peer, role: *role, tier, is_whole }, endpoint.device))
+            is_wanted(*role).then_some((Candidate { peer, role: *role, tier, is_whole }, mirror))
         };
         let mut places = Vec::from_iter(near.into_iter().filter_map(place));
         if let Reader::Mirror(own) = self.reader {
-            // All mirrors pick the same on-demand one for a path, so the publisher sends it once.
-            let on_demand = places.iter().filter(|it| it.0.role == Role::OnDemand).map(|it| it.1);
-            let chosen = on_demand.max_by_key(|it| affinity(path.as_str().as_bytes(), *it));
-            let chosen = chosen.filter(|_| places.iter().any(|it| it.0.role == Role::Publisher));
-            places.retain(|(it, device)| {
-                *device != own && (it.role != Role::OnDemand || Some(*device) == chosen)
+            // All mirrors of a site pick the same on-demand one for a path. So the publisher sends it
+            // once, and it comes from another site once.
+            let on_demand = places.iter().map(|it| it.1).filter(|it| it.role == Role::OnDemand);
+            let merit = |it: &&Mirror| {
+                (!it.distance.is_far(), affinity(path.as_str().as_bytes(), it.endpoint.device))
+            };
+            let chosen = on_demand.max_by_key(merit).map(|it| it.endpoint.device);
+            let chosen = chosen.filter(|_| places.iter().any(|it| it.1.is_remote_source()));
+            places.retain(|(_, Mirror { endpoint: Endpoint { device, .. }, role, .. })| {
+                *device != own && (*role != Role::OnDemand || Some(*device) == chosen)
             });
         }
         let folder =
             affinity(path.parent().unwrap_or_default().as_str().as_bytes(), DeviceId::default());
-        Route::new(self, places.into_iter().map(|it| it.0).collect(), folder)
+        let candidates = places.into_iter().map(|it| it.0).collect();
+        Route::new(self, candidates, folder)
     }
 }
 
@@ -182,6 +187,13 @@ impl Route {
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {
         self.candidates.iter().map(|it| it.peer)
+    }
+
+    /// Whether it names only peers that a mirror with no full copy may ask for another mirror.
+    pub fn has_only_remote_sources(&self) -> bool {
+        let named = self.table.peers.iter().zip(&self.table.routes.mirrors);
+        let is_remote = |peer| named.clone().any(|(id, it)| *id == peer && it.is_remote_source());
+        self.candidates.iter().all(|it| it.role != Role::OnDemand && is_remote(it.peer))
     }
 
     /// Its candidates, with `first` in a tier of its own before the others.

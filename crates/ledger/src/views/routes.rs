@@ -62,6 +62,8 @@ pub struct RouteTable {
     published_unix_ms: u64,
     named: Option<Named>,
     is_revoked: bool,
+    /// The device that asks keeps a full copy of some of the share.
+    asker_has_copy: bool,
     /// Its holder asked, no peer has units of it, and its count would not miss a few.
     pub may_refill_early: bool,
     share: Share,
@@ -128,6 +130,7 @@ impl Ledger {
             published_unix_ms,
             named,
             is_revoked: self.caps.is_revoked(slot),
+            asker_has_copy: share.appointments.contains_key(&by),
             may_refill_early: holder == by
                 && self.caps[slot].lines().is_empty()
                 && self.reads_left(slot) >= AMPLE_READS,
@@ -175,9 +178,24 @@ impl RouteTable {
             only_holders: false,
             is_on_demand: true,
         };
+        let copies = Pool {
+            appointments: &self.share.appointments,
+            index: &self.copies_index,
+            spread: u64::from_be_bytes(self.cap.0),
+            is_on_demand: false,
+            ..on_demand
+        };
         let mut answer = Naming::default();
         let (mut complete, mut wider) = (true, None);
         if self.terms.root == ANY_LIVE {
+            // The mirror that sent the read has asked the copies at its own site already. A full copy
+            // asks only the publisher for another mirror, so every chain of fetches ends.
+            let copies = Pool { most: SOURCES_PER_ITEM, ..copies };
+            if !self.asker_has_copy {
+                complete = self.name(&copies, path, &mut answer);
+                answer.mirrors.retain(|it| it.role == Role::Copy && it.distance.is_far());
+                complete |= answer.mirrors.is_empty();
+            }
             answer.mirrors.extend(self.publisher(distance));
         } else if Rights::of(self.terms.root).is_some() {
             answer.mirrors.extend(self.running_receivers(distance));
@@ -195,15 +213,7 @@ impl RouteTable {
                 Breadth::Wide => (WIDE_PEERS_PER_ITEM, Some(Breadth::All)),
                 Breadth::All => (usize::MAX, None),
             };
-            let copies = Pool {
-                appointments: &self.share.appointments,
-                index: &self.copies_index,
-                spread: u64::from_be_bytes(self.cap.0),
-                most,
-                only_holders: breadth <= Breadth::Usual,
-                is_on_demand: false,
-                ..on_demand
-            };
+            let copies = Pool { most, only_holders: breadth <= Breadth::Usual, ..copies };
             complete = self.name(&copies, path, &mut answer) && named_all;
             wider = next.filter(|_| answer.omits_copies);
         }
@@ -220,8 +230,7 @@ impl RouteTable {
         }
     }
 
-    /// What one mirror fetches for another comes only from here. The publisher never fetches, so no
-    /// two mirrors can wait for each other.
+    /// It never fetches, so any mirror may wait for it.
     fn publisher(&self, distance: Distance) -> Option<Mirror> {
         self.share.appointments.get(&self.share.publisher)?;
         let (device, scope) = (&self.devices[self.share.publisher], self.terms.scope.clone());

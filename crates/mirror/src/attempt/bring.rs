@@ -251,6 +251,7 @@ impl Attempt<'_> {
             Some(it) => capability.alongside(it.beside_copy((share_id, root), bytes, is_in_use)),
             None => capability,
         };
+        let capability = capability.paced(self.replicator.pace.clone());
         for batch in files.chunks(FILES_PER_DOWNLOAD).map(<[_]>::to_vec) {
             let places =
                 move |it: &Holding| Ok((it.own.objects(), it.earlier_takes(root, &batch), batch));

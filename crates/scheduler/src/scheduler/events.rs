@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use countdown_model::Refusal;
+use countdown_model::distance::SITE;
 use countdown_model::query::Mirror;
 
 use super::Scheduler;
@@ -45,6 +46,13 @@ impl<R: Clone> Scheduler<R> {
     /// A direct connection to `peer` has shown its [distance](countdown_model::distance).
     pub fn on_distance(&mut self, peer: PeerId, distance: Duration) {
         self.pool[peer].site.measured = Some(distance);
+    }
+
+    /// Whether some of `peers` are at another site, and none at this one has served lately.
+    pub fn is_served_from_afar(&self, peers: impl Iterator<Item = PeerId>, now: Instant) -> bool {
+        let (far, near): (Vec<_>, Vec<_>) =
+            peers.map(|it| &self.pool[it]).partition(|it| it.site.distance() > SITE);
+        !far.is_empty() && !near.iter().any(|it| it.has_served_within(MAX_STALL, now))
     }
 
     /// New routes have named `peer`, with what the grantor can tell of its distance.

@@ -1,0 +1,98 @@
+//! Spaces out the requests of a mirror's copies: for its operator's limit, and over a long link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::SharePath;
+use countdown_model::query::Query;
+use countdown_scheduler::Yielding;
+use countdown_scheduler::timing::{OVERDUE, TICK};
+use countdown_wire::Group;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Capability;
+
+/// Timers are coarse, so a request may make up for being this late.
+const SLACK: Duration = Duration::from_millis(4);
+
+/// Shared by all the copies of one mirror.
+#[derive(Default)]
+pub struct CopyPace {
+    /// Bytes a second.
+    limit: Option<u64>,
+    /// When the next request may leave. Requests wait for the lock in their order.
+    next_at: tokio::sync::Mutex<Option<Instant>>,
+    link: Mutex<LongLink>,
+}
+
+#[derive(Default)]
+struct LongLink {
+    yielding: Yielding,
+    asked_at: Option<Instant>,
+    is_asking: bool,
+    /// A request has waited for the link's rate since the last answer.
+    is_binding: bool,
+}
+
+impl CopyPace {
+    /// With no more than `limit` bytes a second, if there is one.
+    pub fn new(limit: Option<u64>) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
+    /// Gives the link's rate, and times a question to the grantors if one is due.
+    fn long_rate(self: &Arc<Self>, group: &Group, has_waited: bool) -> f64 {
+        let (now, mut link) = (Instant::now(), self.link.lock());
+        if !link.is_asking && link.asked_at.is_none_or(|at| now >= at + TICK) {
+            // What an earlier copy found may no longer hold.
+            if link.asked_at.is_some_and(|at| now >= at + OVERDUE) {
+                *link = LongLink::default();
+            }
+            (link.asked_at, link.is_asking) = (Some(now), true);
+            tokio::spawn(self.clone().ask(group.clone(), now));
+        }
+        let rate = link.yielding.rate();
+        link.is_binding |= has_waited && self.limit.is_none_or(|limit| rate < limit as f64);
+        rate
+    }
+
+    /// The question needs a majority, so it goes the way of a check.
+    async fn ask(self: Arc<Self>, group: Group, asked: Instant) {
+        let answer = group.query(Query::Myself).await;
+        let link = &mut *self.link.lock();
+        link.is_asking = false;
+        if answer.is_ok() {
+            let is_binding = std::mem::take(&mut link.is_binding);
+            link.yielding.on_answer(asked.into_std(), Instant::now().into_std(), is_binding);
+        }
+    }
+}
+
+impl Capability {
+    /// A handle whose downloads keep to `pace`.
+    pub fn paced(&self, pace: Arc<CopyPace>) -> Self {
+        let mut paced = self.clone();
+        paced.pace = Some(pace);
+        paced
+    }
+
+    /// Waits until a download may ask for `bytes` of `path`.
+    pub(super) async fn take_turn(&self, path: &SharePath, bytes: u64) {
+        let Some(pace) = &self.pace else { return };
+        let Ok(route) = self.route(path).await else { return };
+        let is_far = || self.pool().with(|it, now| it.is_served_from_afar(route.peers(), now));
+        if pace.limit.is_none() && !is_far() {
+            return;
+        }
+        let mut next_at = pace.next_at.lock().await;
+        let now = Instant::now();
+        let due = next_at.unwrap_or(now).max(now - SLACK);
+        if due > now {
+            sleep_until(due).await;
+        }
+        let long = is_far().then(|| pace.long_rate(self.group(), due > now));
+        let rate = long.into_iter().chain(pace.limit.map(|it| it as f64)).reduce(f64::min);
+        *next_at = rate.map(|rate| due + Duration::from_secs_f64(bytes as f64 / rate));
+    }
+}
