@@ -132,6 +132,17 @@ def one_leaf(bench: Bench) -> Figures:
     yield Figure("% of a window for each round trip", 100 * rate / (WINDOW / 0.04), at_least=85)
 
 
+def too_fast(bench: Bench) -> Figures:
+    """A job that is 150 ms from the grantors asks for 800 reads a second, beside an idle mirror."""
+    _, group = bench.studio_and_cloud(150)
+    group.share("reel", 8, 1)
+    group.mirror("reel", group.peers("cloud", 1))
+    reads = group.job("node", group.grant("reel", "node"), "reel", "800/s", 10, 4).reads()
+    refusals = [it.outcome for it in reads if it.outcome != "ok"]
+    yield Figure("refused", len(refusals), at_least=1)
+    yield Figure("of them blamed on the mirror", sum("round trip" not in it for it in refusals), 0)
+
+
 def far_leader(bench: Bench) -> Figures:
     """Two grantors are in the studio. Restarts give the lead to the third, 80 ms away."""
     _, group = bench.studio_and_cloud(80, grantors=("studio", "studio", "cloud"))
@@ -245,6 +256,7 @@ SCENARIOS: list[Callable[[Bench], Figures]] = [
     far_cache,
     cold_caches,
     one_leaf,
+    too_fast,
     far_leader,
     loss,
     loss_without_bbr,

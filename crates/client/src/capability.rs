@@ -199,6 +199,11 @@ impl Capability {
         Self { alongside: Some(fetches), ..self.clone() }
     }
 
+    /// A handle whose downloads keep to `pace`.
+    pub fn paced(&self, pace: Arc<crate::CopyPace>) -> Self {
+        Self { pace: Some(pace), ..self.clone() }
+    }
+
     /// The capability as the group has it now. Free.
     pub async fn status(&self) -> Result<CapView, Refusal> {
         let view = queries::show(&self.shared.group, self.id()).await?;

@@ -26,6 +26,8 @@ pub struct Leaf {
     /// What its reads take when they wait for a unit, and for a fetch. A move risks both.
     pub refill: Wait,
     pub miss: Wait,
+    /// A bit for each of its latest replies: whether that waited for a unit.
+    pub waited_for_units: u128,
     pub growth: Growth,
     /// By spans of [`MAX_BACKLOG`].
     pub served: Flow,

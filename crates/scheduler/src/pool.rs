@@ -93,6 +93,14 @@ impl<R> Pool<R> {
         owed.filter_map(|it| Some(it.timer.as_ref()?.quiet(now))).min().unwrap_or_default()
     }
 
+    /// How many bytes `peer` delivers in `time`. Its pace is that of one connection, and the usual
+    /// few share a link, but those that loss has added each bring their own.
+    pub fn bytes_in(&self, peer: PeerId, time: Duration) -> Option<u64> {
+        let count = self.up(peer).count();
+        let apart = if count > MAX_LONG_CONNECTIONS { count as u64 } else { 1 };
+        Some(self[peer].pace.bytes_in(time)? * apart)
+    }
+
     /// Whether this process has lately been short of processor time.
     pub fn is_starved(&self, now: Instant) -> bool {
         self.ran_late_at.is_some_and(|at| now < at + MAX_STALL / 2)
@@ -255,6 +263,8 @@ impl<R> Pool<R> {
         // A starved reader's alarms are its own, and each move would starve it further.
         let most = if self.is_starved(now) { Duration::MAX } else { MAX_PATIENCE };
         let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
+        // A handshake takes two round trips.
+        let on_its_way = 2 * self[id.peer].site.distance();
         let connection = self.get_mut(id).filter(|it| !it.is_spent())?;
         let close_at =
             Some(connection.idle_since().unwrap_or(now) + IDLE).filter(|at| now < *at)?;
@@ -266,7 +276,7 @@ impl<R> Pool<R> {
                 timer.judge(patience + others.unwrap_or_default().min(MAX_STALL), now)
             }
             (_, None) if connection.purpose == Purpose::Main => {
-                match connection.dialed_at + patience {
+                match connection.dialed_at + on_its_way + patience {
                     due if now < due => NextStep::AskAgainAt(due),
                     _ => NextStep::Silent,
                 }

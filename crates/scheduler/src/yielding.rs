@@ -11,7 +11,7 @@ const FIRST_RATE: f64 = 4e6;
 /// The queue that is tolerated at first.
 const SHORT_QUEUE: Duration = Duration::from_millis(10);
 /// By what each prompt answer multiplies the rate: until a queue has been met, and afterwards.
-const GROWTH: [f64; 2] = [1.25, 1.02];
+const GROWTH: [f64; 2] = [1.2, 1.02];
 const CUT: f64 = 0.85;
 
 pub struct Yielding {
@@ -21,8 +21,8 @@ pub struct Yielding {
     has_met_queue: bool,
     tolerated: Duration,
     quickest: Duration,
-    /// The last answer had queued. One alone may be chance.
-    was_late: bool,
+    /// What the last answer took.
+    last: Duration,
     /// A question that was asked before this cannot show what the last cut has done.
     settles_at: Option<Instant>,
 }
@@ -35,7 +35,7 @@ impl Default for Yielding {
             has_met_queue: false,
             tolerated: SHORT_QUEUE,
             quickest: Duration::MAX,
-            was_late: false,
+            last: Duration::ZERO,
             settles_at: None,
         }
     }
@@ -49,19 +49,20 @@ impl Yielding {
 
     /// The question that was `asked` then is answered `now`. The rate grows only if it `is_binding`.
     pub fn on_answer(&mut self, asked: Instant, now: Instant, is_binding: bool) {
-        self.quickest = self.quickest.min(now - asked);
-        let is_late = now - asked > self.quickest + self.tolerated;
-        let was_late = std::mem::replace(&mut self.was_late, is_late);
-        if !is_late && is_binding {
+        let (took, last) = (now - asked, std::mem::replace(&mut self.last, now - asked));
+        self.quickest = self.quickest.min(took);
+        let late = self.quickest + self.tolerated;
+        self.has_met_queue |= took > late;
+        if took <= late && is_binding {
             self.rate *= GROWTH[usize::from(self.has_met_queue)];
             self.peak = self.peak.max(self.rate);
         }
-        if is_late && was_late && Some(asked) >= self.settles_at {
-            self.rate *= CUT;
-            (self.has_met_queue, self.settles_at) = (true, Some(now + self.quickest));
+        // One late answer may be chance, and a queue that drains needs no further cut.
+        if late < last && last <= took && Some(asked) >= self.settles_at {
+            (self.rate, self.settles_at) = (self.rate * CUT, Some(now + self.quickest));
         }
         // Slowing down has not helped, so the delay is another's. The copy must not starve for it.
-        if self.rate < self.peak / 4.0 {
+        if self.rate < self.peak / 5.0 {
             (self.rate, self.peak) = (self.peak / 2.0, self.peak / 2.0);
             (self.tolerated, self.has_met_queue) = (2 * self.tolerated, false);
         }

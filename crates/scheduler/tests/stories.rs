@@ -760,3 +760,35 @@ fn reads_leave_their_site_while_it_is_silent_and_come_back() {
     assert_eq!((reader.late(0, u64::MAX), reader.peers[0].requests), (0, far));
     assert!(far >= 100);
 }
+
+#[test]
+fn a_dial_to_a_far_site_has_its_two_round_trips_before_the_peer_counts_as_silent() {
+    let mut reader = reader_among_sites(0, &[(Role::Copy, 80, 80)]);
+    reader.peers[0].is_frozen = true;
+    reader.read(Manner::Prompt, 1_000, 0);
+    while reader.scheduler.silent_since(reader.candidates[0].peer).is_none() {
+        reader.step();
+    }
+    assert!((200..220).contains(&reader.ms), "{}", reader.ms);
+}
+
+#[test]
+fn a_far_path_on_which_each_connection_is_slow_gets_more_of_them() {
+    let connections = |distance| {
+        let mut reader = reader_among_sites(0, &[(Role::Copy, distance as u16, distance)]);
+        reader.peers[0].service_ms = 700;
+        reader.work_through(40, 24, Manner::Download, MIB);
+        reader.peers[0].connections.len()
+    };
+    assert_eq!([connections(0), connections(40)], [1, 16]);
+}
+
+#[test]
+fn a_leaf_knows_whether_its_window_or_its_peer_holds_it_back() {
+    for is_dry in [false, true] {
+        let mut reader = Reader::new(1, Role::Copy, &[2]);
+        reader.peers[0].is_dry = is_dry;
+        reader.offer(500, 1);
+        assert_eq!(reader.scheduler.is_held_by_window(LEAF), is_dry);
+    }
+}

@@ -3,15 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::SharePath;
 use countdown_model::query::Query;
 use countdown_scheduler::Yielding;
 use countdown_scheduler::timing::{OVERDUE, TICK};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
-
-use crate::Capability;
 
 /// Timers are coarse, so a request may make up for being this late.
 const SLACK: Duration = Duration::from_millis(4);
@@ -41,6 +38,27 @@ impl CopyPace {
         Self { limit, ..Self::default() }
     }
 
+    /// Waits until a copy may ask for `bytes`, from a source that perhaps `is_far`.
+    pub(super) async fn take_turn(
+        self: &Arc<Self>,
+        group: &Group,
+        bytes: u64,
+        is_far: impl Fn() -> bool,
+    ) {
+        if self.limit.is_none() && !is_far() {
+            return;
+        }
+        let mut next_at = self.next_at.lock().await;
+        let now = Instant::now();
+        let due = next_at.unwrap_or(now).max(now - SLACK);
+        if due > now {
+            sleep_until(due).await;
+        }
+        let long = is_far().then(|| self.long_rate(group, due > now));
+        let rate = long.into_iter().chain(self.limit.map(|it| it as f64)).reduce(f64::min);
+        *next_at = rate.map(|rate| due + Duration::from_secs_f64(bytes as f64 / rate));
+    }
+
     /// Gives the link's rate, and times a question to the grantors if one is due.
     fn long_rate(self: &Arc<Self>, group: &Group, has_waited: bool) -> f64 {
         let (now, mut link) = (Instant::now(), self.link.lock());
@@ -66,33 +84,5 @@ impl CopyPace {
             let is_binding = std::mem::take(&mut link.is_binding);
             link.yielding.on_answer(asked.into_std(), Instant::now().into_std(), is_binding);
         }
-    }
-}
-
-impl Capability {
-    /// A handle whose downloads keep to `pace`.
-    pub fn paced(&self, pace: Arc<CopyPace>) -> Self {
-        let mut paced = self.clone();
-        paced.pace = Some(pace);
-        paced
-    }
-
-    /// Waits until a download may ask for `bytes` of `path`.
-    pub(super) async fn take_turn(&self, path: &SharePath, bytes: u64) {
-        let Some(pace) = &self.pace else { return };
-        let Ok(route) = self.route(path).await else { return };
-        let is_far = || self.pool().with(|it, now| it.is_served_from_afar(route.peers(), now));
-        if pace.limit.is_none() && !is_far() {
-            return;
-        }
-        let mut next_at = pace.next_at.lock().await;
-        let now = Instant::now();
-        let due = next_at.unwrap_or(now).max(now - SLACK);
-        if due > now {
-            sleep_until(due).await;
-        }
-        let long = is_far().then(|| pace.long_rate(self.group(), due > now));
-        let rate = long.into_iter().chain(pace.limit.map(|it| it as f64)).reduce(f64::min);
-        *next_at = rate.map(|rate| due + Duration::from_secs_f64(bytes as f64 / rate));
     }
 }

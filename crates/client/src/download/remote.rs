@@ -17,6 +17,18 @@ use crate::pipeline::sixteenth;
 use crate::walk::FailedPeers;
 use crate::{BLOCK_BYTES, Capability, Depth, Listed, timing};
 
+impl Capability {
+    /// Waits until a download may ask for `bytes` of `path`.
+    async fn take_turn(&self, path: &SharePath, bytes: u64) {
+        if let Some(pace) = &self.pace
+            && let Ok(route) = self.route(path).await
+        {
+            let is_far = || self.pool().with(|it, now| it.is_served_from_afar(route.peers(), now));
+            pace.take_turn(self.group(), bytes, is_far).await;
+        }
+    }
+}
+
 impl Remote for Capability {
     type Walk = FailedPeers;
 

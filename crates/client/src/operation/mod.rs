@@ -6,6 +6,7 @@ mod refusals;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use countdown_model::limits::WINDOW;
 use countdown_model::query::Role;
 use countdown_model::read::{Operation, RECOUNT};
 use countdown_model::refill::Terms;
@@ -135,7 +136,7 @@ impl<'a> Errand<'a> {
                     return Err(self.last_word().unwrap_or_else(|| self.verdict()));
                 }
                 Mail::Event(Event::Shed) => {
-                    return Err(self.last_word().unwrap_or_else(overloaded));
+                    return Err(self.last_word().unwrap_or_else(|| self.why_shed()));
                 }
             }
             if self.route.table.is_replaced() {
@@ -252,10 +253,15 @@ impl<'a> Errand<'a> {
         let candidates = self.route.starting_at(self.capability.first_peer);
         self.schedule(|scheduler, id, now| scheduler.reroute(id, candidates, now));
     }
-}
 
-fn overloaded() -> Refusal {
-    Refusal::Unavailable(
-        "the serving peers are overloaded; read more slowly, or add mirrors".into(),
-    )
+    fn why_shed(&self) -> Refusal {
+        let leaf = self.capability.leaf();
+        Refusal::Unavailable(match self.schedule(|it, _, _| it.is_held_by_window(leaf)) {
+            true => format!(
+                "the capability gets at most {WINDOW} reads for each round trip to the grantors; \
+                 read in larger pieces, or divide the job with `countdown delegate --pooled`"
+            ),
+            false => "the serving peers are overloaded; read more slowly, or add mirrors".into(),
+        })
+    }
 }

@@ -177,14 +177,19 @@ impl<R: Clone> Scheduler<R> {
     /// What fills the links to the peers that the leaf uses, and at most a second's worth of a thin one.
     pub fn depth(&self, leaf: CapId) -> Depth {
         let lanes = self.leaves.get(&leaf).into_iter().flat_map(|it| &it.lanes);
-        let peers = lanes.filter(|it| it.is_visited).map(|it| &self.pool[it.peer]);
-        let far = peers.clone().filter_map(|it| it.round_trip).max().unwrap_or_default();
-        let in_a_second = peers.map(|it| it.pace.bytes_in(MAX_STALL).unwrap_or(32 * MIB));
+        let peers = lanes.filter(|it| it.is_visited).map(|it| it.peer);
+        let far = peers.clone().filter_map(|it| self.pool[it].round_trip).max().unwrap_or_default();
+        let in_a_second = peers.map(|it| self.pool.bytes_in(it, MAX_STALL).unwrap_or(32 * MIB));
         let most = MIN_OPEN_BYTES + in_a_second.reduce(u64::saturating_add).unwrap_or(32 * MIB);
         Depth {
             bytes: (8 * MIB + path_bytes(far)).min(most).min(32 * MIB),
             reads: (OPEN_READS + path_reads(far)).min(limits::READS_IN_FLIGHT),
         }
+    }
+
+    /// Whether the leaf's reads wait for its window, and not for its peers.
+    pub fn is_held_by_window(&self, leaf: CapId) -> bool {
+        self.leaves.get(&leaf).is_some_and(|it| it.waited_for_units.count_ones() >= u128::BITS / 2)
     }
 
     /// The group has answered a question that needs a majority.

@@ -275,6 +275,7 @@ impl<R: Clone> Scheduler<R> {
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
                 lane.served.count(CROWDED, now);
                 leaf.served.count(MAX_BACKLOG, now);
+                leaf.waited_for_units = leaf.waited_for_units << 1 | u128::from(units.waited);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
                     // As a slow miss it would keep the leaf to one home, and so to fewer units still.

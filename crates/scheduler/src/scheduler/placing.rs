@@ -196,8 +196,8 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     let peer = &pool[lane.peer];
     let bytes = || {
         let in_path = path_bytes(peer.round_trip.unwrap_or_default());
-        let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));
-        MIN_OPEN_BYTES + in_path + peer.pace.bytes_in(TICK).unwrap_or(0)
+        let in_path = in_path.min(pool.bytes_in(lane.peer, 2 * MAX_STALL).unwrap_or(in_path));
+        MIN_OPEN_BYTES + in_path + pool.bytes_in(lane.peer, TICK).unwrap_or(0)
     };
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
