@@ -208,16 +208,16 @@ def copy_beside_farm(bench: Bench) -> Figures:
     mirror = group.peers("cloud", 1)
     group.share("reel", 8, 1)
     group.mirror("reel", mirror)
-    group.share("next", 16, 12)
+    group.share("next", 24, 12)
     caps = [group.grant("reel", "node") for _ in range(4)]
-    jobs = [group.job("node", cap, "reel", "600/s", 18, 4) for cap in caps]
+    jobs = [group.job("node", cap, "reel", "600/s", 24, 4) for cap in caps]
     time.sleep(4)
     began = time.monotonic()
     group.mirror("next", mirror)
     ended = time.monotonic()
     reads = [read for job in jobs for read in job.reads() if began <= read.due < ended]
     yield Figure("% late", late_percent(reads), at_most=0.1)
-    yield Figure("copy's % of the link", 100 * 16 * 12 * MIB / (ended - began) / 25e6, at_least=50)
+    yield Figure("copy's % of the link", 100 * 24 * 12 * MIB / (ended - began) / 25e6, at_least=60)
 
 
 def site_cut_off(bench: Bench) -> Figures:
@@ -230,7 +230,9 @@ def site_cut_off(bench: Bench) -> Figures:
         group.admit(f"node-{site}", site)
     holders = ["node-a", "node-b", "node-c", "node-c"]
     caps = [group.grant("reel", holder) for holder in holders]
-    jobs = [group.job(it, cap, "reel", "200/s", 14, 4) for it, cap in zip(holders, caps, strict=True)]
+    jobs = [
+        group.job(it, cap, "reel", "200/s", 14, 4) for it, cap in zip(holders, caps, strict=True)
+    ]
     time.sleep(4)
     for site in "ab":
         network.lose(site, "c", 100)

@@ -207,7 +207,14 @@ class Group:
     def job(self, holder: str, cap: str, share: str, pace: str, seconds: float, kib: int) -> Job:
         """`pace` is as `paced-reads` takes it."""
         reader = self.binary.parent / "examples/paced-reads"
-        words = [self.folder / holder, cap, self.folder / "shares" / share, pace, seconds, kib << 10]
+        words = [
+            self.folder / holder,
+            cap,
+            self.folder / "shares" / share,
+            pace,
+            seconds,
+            kib << 10,
+        ]
         at = self.network.at(self.sites[holder])
         return Job([*at, *map(str, [reader, *words])], self.folder / f"{next(self.numbers)}.reads")
 

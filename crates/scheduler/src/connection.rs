@@ -42,8 +42,8 @@ pub struct Connection<R> {
     pub dialed_at: Instant,
     /// `None` until the handshake ends.
     pub timer: Option<SilenceTimer>,
-    /// What that took.
-    pub handshake: Option<Duration>,
+    /// The round trip that the kernel has timed in that, with any queue that the path had.
+    pub distance: Option<Duration>,
     pub silent_since: Option<Instant>,
     /// When it was dialed, or last ended a silence.
     pub spoke_at: Instant,
@@ -100,7 +100,7 @@ impl<R> Connection<R> {
             number,
             purpose,
             dialed_at: now,
-            handshake: None,
+            distance: None,
             timer: None,
             silent_since: None,
             spoke_at: now,

@@ -203,22 +203,24 @@ impl<R> Pool<R> {
         let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
         let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
         let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
-        let is_busy = least.is_some_and(|(bytes, _)| bytes > 0) && count < MAX_LOSSY_CONNECTIONS;
-        if is_wide && has_queue && count < most || is_busy && self.is_held_by_loss(id) {
-            self.dial(id, Purpose::Extra, now);
-        }
+        let are_all_busy = least.is_some_and(|(bytes, _)| bytes > 0);
+        let more = match are_all_busy && self.is_held_by_loss(id) {
+            true => count.min(MAX_LOSSY_CONNECTIONS.saturating_sub(count)),
+            false => usize::from(is_wide && has_queue && count < most),
+        };
+        (0..more).for_each(|_| self.dial(id, Purpose::Extra, now));
         Some(least.map_or(main, |(_, number)| ConnectionId { number, ..main }))
     }
 
     /// Whether each connection to a far peer is slow although the path has no queue. Each handshake
-    /// looks for one, so they are made in turn. One slow handshake may only have lost a packet.
+    /// looks for one, so all must have ended. One may only have met a burst.
     fn is_held_by_loss(&self, id: PeerId) -> bool {
         let (peer, all) = (&self[id], &self.connections[id.0]);
         let Some(distance) = peer.site.measured.filter(|it| *it > SITE) else { return false };
         let is_slow = |per_mib| 8 * distance < per_mib && per_mib < 40 * distance;
-        let has_met_queue = |it: &&Connection<R>| it.handshake > Some(distance * 5 / 2 + SITE);
+        let has_met_queue = |it: &&Connection<R>| it.distance > Some(distance + SITE);
         peer.pace.per_mib().is_some_and(is_slow)
-            && all.iter().all(|it| it.handshake.is_some())
+            && all.iter().all(|it| it.timer.is_some())
             && all.iter().filter(has_met_queue).count() < 2
     }
 
@@ -228,8 +230,7 @@ impl<R> Pool<R> {
         let earlier = connection.timer.as_ref().map(|it| 2 * it.round_trip().min());
         let (dialed_at, purpose) = (connection.dialed_at, connection.purpose);
         let handshake = earlier.unwrap_or(now - dialed_at);
-        (connection.timer, connection.handshake) =
-            (Some(SilenceTimer::new(handshake, now)), Some(handshake));
+        connection.timer = Some(SilenceTimer::new(handshake, now));
         if handshake > MIN_SILENCE {
             // The handshake may have sat out a pause. A ping corrects the guess that it gave.
             connection.is_probed = true;

@@ -148,7 +148,7 @@ impl Reader {
                     self.peers[id.peer.0].connections.push(id);
                     if !self.peers[id.peer.0].is_frozen {
                         if let Some(distance) = self.peers[id.peer.0].distance {
-                            self.scheduler.on_distance(id.peer, distance);
+                            self.scheduler.on_distance(id, distance);
                         }
                         self.scheduler.on_connected(id, self.peers[id.peer.0].is_relayed, now);
                     }
@@ -780,7 +780,8 @@ fn a_far_path_on_which_each_connection_is_slow_gets_more_of_them() {
         reader.work_through(40, 24, Manner::Download, MIB);
         reader.peers[0].connections.len()
     };
-    assert_eq!([connections(0), connections(40)], [1, 16]);
+    assert_eq!([connections(0), connections(10)], [1, 1], "these are thin links");
+    assert!(connections(40) >= 16);
 }
 
 #[test]

@@ -50,13 +50,19 @@ impl CopyPace {
         }
         let mut next_at = self.next_at.lock().await;
         let now = Instant::now();
-        let due = next_at.unwrap_or(now).max(now - SLACK);
+        let paused_until = self.link.lock().yielding.paused_until.map(Instant::from_std);
+        let due = next_at.max(paused_until).unwrap_or(now).max(now - SLACK);
         if due > now {
             sleep_until(due).await;
         }
         let long = is_far().then(|| self.long_rate(group, due > now));
         let rate = long.into_iter().chain(self.limit.map(|it| it as f64)).reduce(f64::min);
         *next_at = rate.map(|rate| due + Duration::from_secs_f64(bytes as f64 / rate));
+    }
+
+    /// A block has come, which was asked for at `asked`.
+    pub(super) fn on_block(&self, asked: Instant) {
+        self.link.lock().yielding.on_block(asked.elapsed());
     }
 
     /// Gives the link's rate, and times a question to the grantors if one is due.
@@ -70,7 +76,7 @@ impl CopyPace {
             (link.asked_at, link.is_asking) = (Some(now), true);
             tokio::spawn(self.clone().ask(group.clone(), now));
         }
-        let rate = link.yielding.rate();
+        let rate = link.yielding.rate;
         link.is_binding |= has_waited && self.limit.is_none_or(|limit| rate < limit as f64);
         rate
     }

@@ -90,7 +90,12 @@ impl Remote for Capability {
     ) -> Result<Bytes, Refusal> {
         self.remember_entry(path, entry);
         self.take_turn(path, entry.size.saturating_sub(offset).min(BLOCK_BYTES)).await;
-        Capability::block(self, path, offset).await
+        let asked = Instant::now();
+        let block = Capability::block(self, path, offset).await?;
+        if let Some(pace) = &self.pace {
+            pace.on_block(asked);
+        }
+        Ok(block)
     }
 
     async fn probe(

@@ -107,7 +107,7 @@ impl Task {
         let distance = connection.reader.distance().filter(|_| !connection.is_relayed());
         self.driver.with(|scheduler, now| {
             if let Some(distance) = distance {
-                scheduler.on_distance(self.id.peer, distance);
+                scheduler.on_distance(self.id, distance);
             }
             scheduler.on_connected(self.id, connection.is_relayed(), now);
         });

@@ -43,9 +43,14 @@ impl<R: Clone> Scheduler<R> {
         self.pool.on_connected(id, is_relayed, now);
     }
 
-    /// A direct connection to `peer` has shown its [distance](countdown_model::distance).
-    pub fn on_distance(&mut self, peer: PeerId, distance: Duration) {
-        self.pool[peer].site.measured = Some(distance);
+    /// A direct connection has shown its [distance](countdown_model::distance). A further one to the
+    /// same peer may have met the queue of the first.
+    pub fn on_distance(&mut self, id: ConnectionId, distance: Duration) {
+        let Some(connection) = self.pool.get_mut(id) else { return };
+        connection.distance = Some(distance);
+        let is_further = connection.purpose != Purpose::Main;
+        let measured = &mut self.pool[id.peer].site.measured;
+        *measured = Some(measured.filter(|_| is_further).map_or(distance, |it| it.min(distance)));
     }
 
     /// Whether some of `peers` are at another site, and none at this one has served lately.
