@@ -1,4 +1,4 @@
-"""Each scenario builds a world of sites, and yields figures with the targets that they should meet."""
+"""Each scenario builds a world of sites, and yields figures with their targets."""
 
 from __future__ import annotations
 

@@ -202,6 +202,21 @@ fn a_farm_goes_behind_mirrors() {
 }
 
 #[test]
+fn a_studio_bursts_into_a_cloud() {
+    let cluster = Cluster::with_options("--peers 0 --agents 0 --caches 2");
+    write(cluster.path("reel/sh010/plate.1001.exr"), "a frame");
+    cluster.admin().ok("share reel --name reel7");
+    admit(&cluster, "render-1");
+
+    let guide = include_str!("../../docs/guides/cloud-burst.md");
+    let printed = follow(&cluster, guide, &["admin", "render-1", "admin"]);
+    for fact in ["revoked 1 capability", "cache-1 no longer mirrors reel7"] {
+        assert!(printed.contains(fact), "{fact}: {printed}");
+    }
+    assert_eq!(fs::read_to_string(cluster.path("plate.exr")).unwrap(), "a frame");
+}
+
+#[test]
 fn the_farm_guides_mirror_is_reached_from_another_machine_with_no_relay() {
     let internet = Internet::new();
     let options = format!("--peers 0 --agents 2 --relays 0 --ip {STUDIO}");
