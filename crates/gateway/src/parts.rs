@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_host::errands::{Stamp, known_stamp};
 use countdown_host::{Need, Patience};
 use countdown_model::{ShareId, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,11 +38,16 @@ type Field = [u8; 8];
 /// A path's key, the content, the part's tag, the date and the size. Release 0.6 wrote only the first two.
 type Row = [Field; 5];
 
+/// Of the two files that may have a path's rows.
+type Stamps = [Stamp; 2];
+
 /// The record, which is spread over 256 files. Release 0.6 put some of a path's rows in its folder's file.
 pub struct PartsRecord {
     folder: Option<PathBuf>,
     /// Rows that this process has synced.
     synced: Mutex<LruCache<Row, ()>>,
+    /// What was last read of each path, by its key, and how its files stood before that.
+    known: Mutex<LruCache<Field, (Stamps, Vec<Sent>)>>,
     /// What the disk has yet to take, by each path's key.
     unwritten: Mutex<HashMap<Field, HashSet<Sent>>>,
     /// Held by the task that waits for the disk to take those.
@@ -52,7 +58,8 @@ impl PartsRecord {
     /// With no folder, the record ends with the process.
     pub fn new(folder: Option<PathBuf>) -> Self {
         let synced = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
-        Self { folder, synced, unwritten: Mutex::default(), catching_up: Arc::default() }
+        let known = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
+        Self { folder, synced, known, unwritten: Mutex::default(), catching_up: Arc::default() }
     }
 
     /// Moves the rows of the record in the folder `other` into this one. Safe to repeat.
@@ -65,8 +72,23 @@ impl PartsRecord {
         fs::remove_dir_all(other)
     }
 
+    /// It reads the disk only if a file has changed, or the kernel cannot tell that from memory.
     pub(crate) async fn history(&self, share: ShareId, path: &SharePath, need: Need) -> History {
-        self.histories(share, std::slice::from_ref(path), need).await.remove(0)
+        let keys @ [own, _] = keys(share, path);
+        let stamp = |key| known_stamp(&file_for(self.folder.as_ref()?, key));
+        let stamps = stamp(keys[0]).zip(stamp(keys[1])).map(Stamps::from);
+        let is_unwritten = self.unwritten.lock().contains_key(&own);
+        if let Some((then, rows)) = self.known.lock().get(&own)
+            && Some(*then) == stamps
+            && !is_unwritten
+        {
+            return History(rows.clone());
+        }
+        let history = self.histories(share, std::slice::from_ref(path), need).await.remove(0);
+        if let Some(stamps) = stamps.filter(|_| !history.0.contains(&Sent::UNKNOWN)) {
+            self.known.lock().put(own, (stamps, history.0.clone()));
+        }
+        history
     }
 
     /// It reads the disk each time, as other processes add to the record too.

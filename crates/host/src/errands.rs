@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+use rustix::io::Errno;
 
 /// How long an errand is waited for. A revocation may wait as long once, and is due within a second or so.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -145,6 +146,21 @@ impl Drop for KeptFile {
         let file = self.0.take();
         self.1.post(|| drop(file));
     }
+}
+
+/// Tells whether a file that only grows has changed: its inode, length and time, or `None` if it is missing.
+pub type Stamp = Option<(u64, u64, i64, u32)>;
+
+/// The [`Stamp`] of `path`, if the kernel knows it without asking a disk.
+pub fn known_stamp(path: &Path) -> Option<Stamp> {
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let file = match openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED) {
+        Err(Errno::NOENT) => return Some(None),
+        file => file.ok()?,
+    };
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let it = statx(file, c"", flags, StatxFlags::BASIC_STATS).ok()?;
+    Some(Some((it.stx_ino, it.stx_size, it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec)))
 }
 
 pub(crate) fn hanging() -> io::Error {

@@ -5,7 +5,7 @@ import io
 import os
 from typing import TYPE_CHECKING
 
-from countdown._gateway import Reply, lost
+from countdown._gateway import Gateway, Reply, lost
 from countdown._guard import Guard
 from countdown._http import BROKEN
 from countdown._requests import Requests
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 # What one unit pays for, and so the cheapest place to end a range.
 BLOCK_BYTES = 1 << 20
 BUFFER_BYTES = 64 << 10
+# The gateway fetches no less.
+PAGE_BYTES = 4 << 10
 
 
 class GuardedReader(io.BufferedReader):
@@ -50,11 +52,17 @@ class GuardedReader(io.BufferedReader):
         return super().seek(offset, whence)
 
     def _read(self, size: int | None) -> bytes:
-        left = max(self.size - self.tell(), 0)
-        return super().read(left if size is None or size < 0 else min(size, left))
+        left = max(self.size - (start := self.tell()), 0)
+        size = left if size is None or size < 0 else min(size, left)
+        self._expect(start + size)
+        return super().read(size)
+
+    def _expect(self, end: int) -> None:
+        """Is told where the program's read ends, which the buffer hides from the raw file."""
 
     def _fill(self, view: memoryview) -> int:
         filled = 0
+        self._expect(self.tell() + len(view))
         # The inherited `readinto` may answer an error with a short count.
         while count := super().readinto1(view[filled:]):
             filled += count
@@ -83,11 +91,14 @@ class CountdownFile(GuardedReader):
         With ``content``, it opens only the file that has this hash. With its ``size`` too, it asks
         for nothing until it is read. For ``is_wrapped``, see :class:`Guard`.
         """
-        raw = _Ranges(requests, path, start, end, content, size)
+        raw = self._ranges = _Ranges(requests, path, start, end, content, size)
         super().__init__(raw, raw.size, is_wrapped)
         self._device = requests.device
         self.path = path
         self.hash = raw.hash
+
+    def _expect(self, end: int) -> None:
+        self._ranges.wanted_end = end
 
     def __reduce_ex__(self, protocol: object) -> tuple[object, ...]:
         """The copy reads the same bytes, from this position and as the same device.
@@ -100,6 +111,7 @@ class CountdownFile(GuardedReader):
 
 class _Ranges(io.RawIOBase):
     mode = "rb"
+    wanted_end = 0
 
     def __init__(
         self,
@@ -154,9 +166,9 @@ class _Ranges(io.RawIOBase):
         # which. The second try is for a refusal before the new reply's first byte had left.
         if count := self._receive(view):
             return count
-        with self._requests.gateway(self.name):
-            for _ in range(2):
-                self._ask(self._range_end(view.nbytes))
+        with self._requests.gateway(self.name) as gateway:
+            for kept in gateway, None:
+                self._ask(self._range_end(view.nbytes), kept)
                 if count := self._receive(view):
                     return count
         raise lost("an empty reply")
@@ -166,7 +178,9 @@ class _Ranges(io.RawIOBase):
         super().close()
 
     def _range_end(self, wanted: int) -> int:
-        """A sequential reader asks for the rest of its block too, which costs nothing more."""
+        """After a seek, only what is wanted. A sequential reader asks for the rest of its block."""
+        if self._position == self._run_start < self.wanted_end:
+            return -(-self.wanted_end // PAGE_BYTES) * PAGE_BYTES
         block_end = (self._position // BLOCK_BYTES + 1) * BLOCK_BYTES
         end = self._position + wanted
         if wanted <= BUFFER_BYTES:
@@ -175,11 +189,11 @@ class _Ranges(io.RawIOBase):
         is_sequential = self._position - self._run_start >= BUFFER_BYTES
         return max(end, block_end) if is_sequential else end
 
-    def _ask(self, end: int | None) -> Reply:
+    def _ask(self, end: int | None, kept: Gateway | None = None) -> Reply:
         self._hang_up()
         span = f"{self._position}-{'' if end is None else end - 1}"
         query = f"?hash={self.hash}" if self.hash else ""
-        self._reply = self._requests.get(self.name, query, span)
+        self._reply = self._requests.get(self.name, query, span, kept)
         return self._reply
 
     def _receive(self, view: memoryview) -> int:

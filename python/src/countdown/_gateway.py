@@ -18,8 +18,10 @@ from countdown._http import BROKEN, SILENCE_SECONDS, Connection
 # Past this many, the idle gateway that was used least recently is stopped.
 MAX_GATEWAYS = 32
 MAX_IDLE_CONNECTIONS = 16
-# Replies that open files have begun and are not reading. A gateway has room for 1,024 in all.
+# Replies that open files have begun and are not reading. Many programs may have 1,024 descriptors.
 MAX_PARKED = 256
+# Those of all gateways, oldest first. Whoever takes a connection out owns it, so this needs no lock.
+_PARKED: "OrderedDict[Reply, Connection]" = OrderedDict()
 
 
 class Reply:
@@ -52,7 +54,9 @@ class Reply:
         """Until it is read again, it may be closed to make room for others."""
         if self._connection and self._connection.unread:
             connection, self._connection = self._connection, None
-            self._gateway.park(self, connection)
+            _PARKED[self] = connection
+            if len(_PARKED) > MAX_PARKED:
+                _PARKED.popitem(last=False)[1].close()
         else:
             self.close()
 
@@ -66,7 +70,7 @@ class Reply:
             connection.close()
 
     def _resume(self) -> None:
-        self._connection = self._connection or self._gateway.parked.pop(self, None)
+        self._connection = self._connection or _PARKED.pop(self, None)
 
 
 class Gateway:
@@ -77,10 +81,10 @@ class Gateway:
         self._idle: list[Connection] = []
         # It has said that its capability is revoked, which a gateway takes as final.
         self.is_denied = False
-        # Oldest first. Whoever takes a connection out owns it, so this needs no lock.
-        self.parked: OrderedDict[Reply, Connection] = OrderedDict()
         self._process: Future[Process] = Future()
         self._url: Future[SplitResult] = Future()
+        # The same, with no lock to pass.
+        self._known_url: SplitResult | None = None
         self._parent_thread = threading.Thread(
             target=self._run_process, args=[device, cap], daemon=True
         )
@@ -91,15 +95,13 @@ class Gateway:
 
     def get(self, target: str, span: str | None, version: str | None) -> Reply:
         """Sends one request, once the process listens. Raises why it could not start."""
-        if not self._url.done() and not wait([self._url], SILENCE_SECONDS).done:
-            self.stop()
-            raise lost("it did not start")
-        url = self._url.result()
+        url = self._known_url or self._await_url()
         connection = None
         try:
-            with suppress(IndexError):
+            try:
                 connection = self._idle.pop()
-            connection = connection or Connection(url.hostname or "", url.port or 0)
+            except IndexError:
+                connection = Connection(url.hostname or "", url.port or 0)
             connection.get(url.path + target, span, version)
         except BaseException as error:
             if connection is not None:
@@ -117,19 +119,13 @@ class Gateway:
         else:
             connection.close()
 
-    def park(self, reply: Reply, connection: Connection) -> None:
-        """Holds the connection of a reply that nobody is reading."""
-        self.parked[reply] = connection
-        if len(self.parked) > MAX_PARKED:
-            self.parked.popitem(last=False)[1].close()
-
     def owned(self) -> bool:
         """False in the child of a fork, which must leave the sockets to its parent."""
         return os.getpid() == self._owner
 
     def is_running(self) -> bool:
         """Whether it is starting or serving."""
-        failed = self._url.done() and self._url.exception() is not None
+        failed = not self._known_url and self._url.done() and self._url.exception() is not None
         return self._parent_thread.is_alive() and not failed and not self.is_denied
 
     def stop(self) -> None:
@@ -145,6 +141,13 @@ class Gateway:
         with suppress(IndexError):
             while True:
                 self._idle.pop().close()
+
+    def _await_url(self) -> SplitResult:
+        if not wait([self._url], SILENCE_SECONDS).done:
+            self.stop()
+            raise lost("it did not start")
+        self._known_url = self._url.result()
+        return self._known_url
 
     def _run_process(self, device: Device, cap: str) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""

@@ -3,16 +3,21 @@
 ``http.client`` parses headers as e-mail, which takes longer than the gateway takes to answer.
 """
 
+import re
 import socket
+import struct
 from collections.abc import Callable
 from contextlib import closing
 from typing import Any, TypeVar
 
 # The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
 SILENCE_SECONDS = 120
-HEAD_BYTES = 16 << 10
+# The headers and most short bodies. Each call of the kernel lets another thread have the interpreter.
+FIRST_BYTES = 96 << 10
 # Any other OSError, such as having no descriptor left, is a fault of this machine.
 BROKEN = ConnectionError
+
+_HEADER = re.compile(r"([^:]+): ([^\r]*)(?:\r\n)?")
 
 T = TypeVar("T")
 
@@ -25,7 +30,7 @@ def _patiently(call: Callable[..., T], *arguments: Any) -> T:
     """Silence breaks the connection. A signal handler's ``TimeoutError`` has a frame of its own."""
     try:
         return call(*arguments)
-    except TimeoutError as error:
+    except (TimeoutError, BlockingIOError) as error:
         if error.__traceback__ and error.__traceback__.tb_next:
             raise
         raise SilenceError("timed out") from error
@@ -40,6 +45,11 @@ class Connection:
         self._socket.settimeout(SILENCE_SECONDS / 2)
         try:
             _patiently(self._socket.connect, (host, port))
+            # The kernel keeps the time from here on, as Python would poll before each call.
+            self._socket.settimeout(None)
+            limit = struct.pack("ll", *divmod(int(SILENCE_SECONDS / 2 * 1e6), 10**6))
+            for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+                self._socket.setsockopt(socket.SOL_SOCKET, option, limit)
         except BaseException:
             self._socket.close()
             raise
@@ -60,12 +70,12 @@ class Connection:
         _patiently(self._socket.sendall, request.encode("ascii"))
         received = b""
         while (end := received.find(b"\r\n\r\n")) < 0:
-            if not (more := self._receive(self._socket.recv, HEAD_BYTES)):
+            if not (more := self._receive(self._socket.recv, FIRST_BYTES)):
                 raise ConnectionResetError("no reply")
             received += more
-        status, *lines = received[:end].decode("latin-1").lower().split("\r\n")
+        status, _, lines = received[:end].decode("latin-1").lower().partition("\r\n")
         self.status = int(status.split()[1])
-        self.headers = dict(line.partition(": ")[::2] for line in lines)
+        self.headers = dict(_HEADER.findall(lines))
         self.unread = int(self.headers["content-length"])
         self._early = memoryview(received)[end + 4 :]
 

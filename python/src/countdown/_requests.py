@@ -3,7 +3,7 @@
 import json
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from typing import Any
 from urllib.parse import quote
 
@@ -33,8 +33,10 @@ class Requests:
         with _deaf_callers.heard(path), GATEWAYS.using(self.device, cap) as gateway:
             yield gateway
 
-    def get(self, path: str, query: str = "", span: str | None = None) -> Reply:
-        """Asks for ``CAP/path``, and raises a refusal.
+    def get(
+        self, path: str, query: str = "", span: str | None = None, kept: Gateway | None = None
+    ) -> Reply:
+        """Asks for ``CAP/path``, and raises a refusal. The caller may have ``kept`` its gateway.
 
         A span past the end is not one. Its reply is closed, since that body is not the file's.
         """
@@ -42,7 +44,7 @@ class Requests:
         if not query and path in self.hashes:
             query = f"?hash={self.hashes[path]}"
         target = quote(inside) + query
-        with self.gateway(path) as gateway:
+        with nullcontext(kept) if kept else self.gateway(path) as gateway:
             try:
                 return self._answer(gateway, cap, target, span)
             except (DeniedError, UnavailableError):

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use countdown_content::FileEntry;
 use countdown_model::{Outcome, Refusal, SharePath};
+use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -75,7 +76,8 @@ impl Purse for Weak<Inner> {
 enum Source {
     Ready(Option<Bytes>),
     Disk(Arc<Slot>),
-    Part,
+    /// This range, and perhaps one of the next block that the same call wants.
+    Part(Range<u64>, Option<Range<u64>>),
     Whole(Flight<Block>),
 }
 
@@ -185,7 +187,7 @@ impl BlockReader {
         range: &Range<u64>,
     ) -> Result<FileEntry, Refusal> {
         let key = self.key(path, None, range.start / BLOCK_BYTES);
-        let is_short = range.end.saturating_sub(range.start) < LONG_BYTES;
+        let is_short = !parts::is_stream(1, 0, range.end.saturating_sub(range.start));
         let range = range.start..range.end.min((key.1 + 1).saturating_mul(BLOCK_BYTES));
         let whole = {
             let store = &mut *self.0.store.lock();
@@ -267,22 +269,30 @@ impl BlockReader {
     }
 
     /// `range` of a file, which must lie in one block. A whole block's fetch starts before this is
-    /// awaited, and so before any that is read ahead.
+    /// awaited, and so before any that is read ahead. A reader that is no stream says where all that
+    /// it wants ends, as `scattered_end`.
     pub(crate) fn bytes(
         &self,
         path: &SharePath,
         entry: FileEntry,
         range: Range<u64>,
-        is_scattered: bool,
+        scattered_end: Option<u64>,
     ) -> impl Future<Output = Result<Bytes, Refusal>> {
         let key = self.key(path, Some(entry), range.start / BLOCK_BYTES);
-        let mut source = self.source(&key, entry, &range, is_scattered);
+        let mut source = self.source(&key, entry, &range, scattered_end);
         async move {
             let bytes = loop {
                 break match source {
                     Source::Ready(bytes) => bytes,
                     Source::Whole(flight) => flight.await?.read(&range),
-                    Source::Part => self.fetch_part(key, Some(entry), &range).await?.1.get(&range),
+                    Source::Part(part, None) => {
+                        self.fetch_part(key, Some(entry), &part).await?.1.get(&range)
+                    }
+                    Source::Part(part, Some(next)) => {
+                        let later = self.fetch_part(after(&key), Some(entry), &next);
+                        let both = join(self.fetch_part(key, Some(entry), &part), later);
+                        Box::pin(both).await.0?.1.get(&range)
+                    }
                     Source::Disk(slot) => {
                         let read = tokio::select! {
                             biased;
@@ -292,7 +302,7 @@ impl BlockReader {
                         if let Some(bytes) = read {
                             return self.confirm().await.map(|()| bytes);
                         }
-                        source = self.source(&key, entry, &range, is_scattered);
+                        source = self.source(&key, entry, &range, scattered_end);
                         continue;
                     }
                 };
@@ -306,7 +316,7 @@ impl BlockReader {
         key: &Key,
         entry: FileEntry,
         range: &Range<u64>,
-        is_scattered: bool,
+        scattered_end: Option<u64>,
     ) -> Source {
         let store = &mut *self.0.store.lock();
         let found = match store.blocks.get(key) {
@@ -319,12 +329,31 @@ impl BlockReader {
         let found = found.or_else(|| store.evicted(key).map(|it| Source::Ready(it.read(range))));
         let found = found.or_else(|| self.flight_of(store, key).map(Source::Whole));
         store.allowance.on_wanted(&(key.0.clone(), key.1), found.is_some());
-        let is_long_block = length_of(Some(entry), key.1) >= LONG_BYTES;
-        match found {
-            Some(source) => source,
-            None if is_scattered && is_long_block && store.takes_a_part(key, range) => Source::Part,
-            None => Source::Whole(self.launch(store, key, Some(entry), None)),
-        }
+        found
+            .or_else(|| self.parts(store, key, entry, range.start..scattered_end?))
+            .unwrap_or_else(|| Source::Whole(self.launch(store, key, Some(entry), None)))
+    }
+
+    /// The parts to fetch for `wanted`, which starts in the block of `key`. Each is staked.
+    fn parts(
+        &self,
+        store: &mut Store,
+        key: &Key,
+        entry: FileEntry,
+        wanted: Range<u64>,
+    ) -> Option<Source> {
+        let mut part_of = |key: &Key| {
+            let start = key.1 * BLOCK_BYTES;
+            let part = wanted.start.max(start)..wanted.end.min(start + BLOCK_BYTES);
+            let is_taken = !part.is_empty()
+                && length_of(Some(entry), key.1) >= LONG_BYTES
+                && !store.has(key)
+                && !matches!(store.blocks.get(key), Some(Held::Parts(it)) if it.get(&part).is_some())
+                && self.flight_of(store, key).is_none()
+                && store.takes_a_part(key, &part);
+            is_taken.then_some(part)
+        };
+        Some(Source::Part(part_of(key)?, part_of(&after(key))))
     }
 
     fn key(&self, path: &SharePath, entry: Option<FileEntry>, index: u64) -> Key {
@@ -444,6 +473,10 @@ impl BlockReader {
             slot.write().await;
         }
     }
+}
+
+fn after((path, index, origin): &Key) -> Key {
+    (path.clone(), index + 1, *origin)
 }
 
 /// The most bytes that block `index` of a file can have.

@@ -16,7 +16,7 @@ use countdown_model::SharePath;
 use countdown_model::limits::WINDOW;
 use countdown_scheduler::InFlight;
 
-use super::parts::LONG_BYTES;
+use super::parts::{self, LONG_BYTES};
 use crate::cache::{Lru, lru, trim};
 use crate::{BLOCK_BYTES, Depth};
 
@@ -48,6 +48,8 @@ pub(super) struct Read<'a> {
     pub path: &'a SharePath,
     pub size: u64,
     pub range: Range<u64>,
+    /// Where the call or the request ends of which it is a piece.
+    pub wanted_end: u64,
     pub request: Request,
 }
 
@@ -83,6 +85,13 @@ pub(super) struct Run {
     length: u64,
     /// All that was asked for in them.
     bytes: u64,
+    /// The calls or requests that asked for it.
+    reads: u64,
+    /// Where the latest piece ended, and where its call or request does.
+    end: u64,
+    wanted_end: u64,
+    /// See [`parts::is_stream`].
+    pub is_stream: bool,
     spans_requests: bool,
     expects_whole_file: bool,
     trail: Option<Trail>,
@@ -138,7 +147,11 @@ impl Forecast {
         {
             *run = Run { spans_requests: true, ..paused };
         }
-        let is_a_step = run.touch(read.range.start / BLOCK_BYTES, self.steps + 1);
+        let is_a_step = run.touch(&read.range, self.steps + 1);
+        let length = read.wanted_end - read.range.start;
+        run.reads += u64::from(run.wanted_end != read.wanted_end);
+        run.wanted_end = read.wanted_end;
+        run.is_stream |= parts::is_stream(run.reads, run.bytes + length, length);
         self.steps += u64::from(is_a_step);
         let newly_read = run.bytes + 1..=run.bytes + read.range.end - read.range.start;
         run.bytes = *newly_read.end();
@@ -217,25 +230,28 @@ impl Forecast {
 }
 
 impl Run {
-    /// Whether the reader had read much in a row before its latest `bytes`.
-    pub fn was_long_before(&self, bytes: u64) -> bool {
-        self.bytes - bytes >= LONG_BYTES
-    }
-
-    /// Returns whether block `index` is new to the run, which starts again as `id` after a seek. The
-    /// kernel sends a mount its reads slightly out of order, so the block before the newest is no seek.
-    fn touch(&mut self, index: u64, id: u64) -> bool {
-        let next = self.first + self.length;
-        if self.id == 0 || index > next || index + 2 < next || index < self.first {
-            *self = Self { id, first: index, length: 1, ..Self::default() };
+    /// Returns whether the block of `range` is new to the run, which starts again as `id` after a seek.
+    /// A stream, or a run from a file's start, may skip about in its last two blocks and the next, as
+    /// a decoder's threads do.
+    fn touch(&mut self, range: &Range<u64>, id: u64) -> bool {
+        let (index, next) = (range.start / BLOCK_BYTES, self.first + self.length);
+        let is_near = range.start.abs_diff(self.end) <= LONG_BYTES;
+        let goes_on = (is_near || self.is_stream || self.first == 0)
+            && (self.first.max(next.saturating_sub(2))..=next).contains(&index);
+        if self.id == 0 || !goes_on {
+            *self = Self { id, first: index, length: 1, end: range.end, ..Self::default() };
             return true;
         }
+        self.end = range.end;
         self.length += u64::from(index == next);
         index == next
     }
 
     fn ahead(&self, read: &Read, limits: Limits, names: &impl Names) -> Vec<(SharePath, u64)> {
         let Limits { depth, next_blocks, units_left, .. } = limits;
+        if !self.is_stream && self.first > 0 {
+            return Vec::new();
+        }
         let (next, Request { end, is_firm }) = (self.first + self.length, read.request);
         // It grows with the run, so that a reader that stops wastes less than it used.
         let earned = next + (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD);

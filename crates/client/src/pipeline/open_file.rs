@@ -11,7 +11,6 @@ use super::allowance::Stake;
 use super::blocks::{BlockReader, Claim};
 use super::forecast::{Names, Read, Request, Run, Size};
 use super::memory::Loan;
-use super::parts::LONG_BYTES;
 use crate::{BLOCK_BYTES, Capability, Listed};
 
 /// One reader's view of a file. It follows that reader's reads to tell whether they are sequential.
@@ -98,15 +97,16 @@ impl OpenFile {
         }
         let index = offset / BLOCK_BYTES;
         let range = offset..end.min((index + 1) * BLOCK_BYTES);
-        let is_long = self.request.map_or(end, |it| it.end.max(end)) - offset >= LONG_BYTES;
+        let wanted_end = self.request.map_or(end, |it| it.end.max(end));
         let request = self.request.unwrap_or(Request { end: self.entry.size, is_firm: false });
-        let read = Read { path: &self.path, size: self.entry.size, range: range.clone(), request };
+        let (path, size) = (&self.path, self.entry.size);
+        let read = Read { path, size, range: range.clone(), wanted_end, request };
         let capability = self.blocks.capability();
         let limits = self.blocks.limits();
-        let (ahead, is_scattered) = {
+        let (ahead, scattered_end) = {
             let mut run = self.run.lock();
             let ahead = self.blocks.forecast().lock().on_read(&mut run, &read, limits, capability);
-            (ahead, !run.was_long_before(range.end - offset) && !is_long)
+            (ahead, (!run.is_stream).then_some(wanted_end))
         };
         let goes_on =
             self.request.is_some_and(|it| range.end < it.end.min((index + 1) * BLOCK_BYTES));
@@ -116,7 +116,7 @@ impl OpenFile {
             let mut old = claim.take().filter(|it| it.block.1 == index);
             *claim =
                 goes_on.then(|| old.take().unwrap_or_else(|| self.blocks.claim(&self.path, index)));
-            self.blocks.bytes(&self.path, self.entry, range, is_scattered)
+            self.blocks.bytes(&self.path, self.entry, range, scattered_end)
         };
         self.read_ahead(ahead);
         bytes.await

@@ -3,18 +3,32 @@
 //! A whole block costs one unit, and 64 times the bytes of a 16 KiB tile. A part costs a unit too,
 //! and few bytes. So scattered reads fetch parts until a block proves popular, and only with a small
 //! share of the count: a count that was sized for whole blocks must still be enough.
+//!
+//! A read *goes on* from another only if it starts near that one's end. It fetches its own range,
+//! unless it starts a file, goes on from a whole block or from two parts, or belongs to a
+//! [stream](is_stream). The mount, the gateway and Python all pass this rule.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
-/// A read of this much, or one that goes on from this much, is worth a whole block.
+use crate::BLOCK_BYTES;
+
+/// More than a header, and more than the kernel's reads of a stream are out of order.
 pub(crate) const LONG_BYTES: u64 = 256 << 10;
+/// With its own read-ahead, the kernel makes up to three reads of a program's one.
+const READS_OF_A_STREAM: u64 = 4;
 /// With this many parts before the whole, tiles of 16 KiB never take 5 times their bytes.
 const MAX_PARTS: usize = 16;
 /// A read that goes on from this many parts in a row is sequential.
 const PARTS_IN_A_ROW: usize = 2;
 const ALIGNMENT: u64 = 4 << 10;
+
+/// Whether a reader is a stream, if it has made `reads` in a row for `bytes` in all, and the latest
+/// wants `length`.
+pub(crate) fn is_stream(reads: u64, bytes: u64, length: u64) -> bool {
+    length > BLOCK_BYTES + ALIGNMENT || (reads >= READS_OF_A_STREAM && bytes >= LONG_BYTES)
+}
 
 /// The parts of one block that were fetched, by their offsets in the file.
 #[derive(Clone, Default)]
@@ -47,7 +61,8 @@ impl Parts {
             self.0.iter().find(reaches).map(|(start, _)| *start)
         };
         let mut in_a_row = std::iter::successors(before(&offset), before);
-        self.0.len() >= MAX_PARTS || in_a_row.nth(PARTS_IN_A_ROW - 1).is_some()
+        let is_popular = self.0.len() >= MAX_PARTS || self.bytes() as u64 >= 2 * BLOCK_BYTES;
+        is_popular || in_a_row.nth(PARTS_IN_A_ROW - 1).is_some()
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::allowance::{Allowance, Stake};
 use super::memory::MIN_WEIGHT;
-use super::parts::Parts;
+use super::parts::{self, Parts};
 use super::spill::{Slot, Spill};
 use crate::BLOCK_BYTES;
 use crate::cache::{Lru, Weighted, lru};
@@ -136,11 +136,12 @@ impl Store {
     pub fn takes_a_part(&mut self, key @ (path, index, origin): &Key, range: &Range<u64>) -> bool {
         let goes_on = range.start.is_multiple_of(BLOCK_BYTES)
             && (*index == 0 || self.has(&(path.clone(), index - 1, *origin)));
+        let is_all = parts::around(range).count() as u64 >= BLOCK_BYTES;
         let is_popular = matches!(
             self.blocks.get(key),
             Some(Held::Parts(parts)) if parts.call_for_the_whole(range.start)
         );
-        !goes_on && !is_popular && self.allowance.take(Stake::Repeat)
+        !goes_on && !is_all && !is_popular && self.allowance.take(Stake::Repeat)
     }
 
     /// Keeps what a unit has paid for.
