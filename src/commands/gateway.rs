@@ -42,12 +42,16 @@ pub struct Reading {
 /// The options that `run` has too.
 #[derive(clap::Args)]
 pub struct Caches {
-    /// Memory for verified blocks
-    #[arg(long, value_name = "N", default_value_t = (BlockReader::DEFAULT_BYTES >> 20) as u32)]
+    /// Memory for verified blocks. The default is at most a quarter of what the process may have
+    #[arg(long, value_name = "N", default_value_t = default_cache_mib())]
     cache_mib: u32,
-    /// The most disk, in the home, for verified blocks that the memory cannot hold. 0 uses none
+    /// The most disk, in the home, for the blocks that this device's readers share. 0 uses none
     #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = input::size)]
     disk_cache: u64,
+}
+
+fn default_cache_mib() -> u32 {
+    ((BlockReader::DEFAULT_BYTES as u64).min(countdown_host::room::memory_bytes() / 4) >> 20) as u32
 }
 
 impl Caches {

@@ -33,6 +33,19 @@ impl RemoteHome {
         });
         Some(Self(server))
     }
+
+    /// Hangs for the first `time` of `work`.
+    pub fn stall_during(&self, time: Duration, work: impl FnOnce()) {
+        let server = self.0.pid();
+        pause(server);
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                std::thread::sleep(time);
+                kill_process(server, Signal::CONT).unwrap();
+            });
+            work();
+        });
+    }
 }
 
 /// Runs `work` while `home` hangs, and fails if it ends only because the disk has come back.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Read;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -134,6 +135,26 @@ fn nor_does_it_join_the_parts_of_a_replaced_file_once_the_home_is_back() {
     });
     assert_eq!(waiting.remove(0).wait_with_output().unwrap().stdout, b"428");
     assert_eq!(gateway.get("cut", &["-r", "50-"]).status, 428);
+}
+
+#[test]
+fn one_pass_suffices_for_tiles_that_outgrow_the_memory_while_the_home_stalls() {
+    const TILE: usize = 200_000;
+    let cluster = Cluster::new();
+    cluster.share(&[("texture", 100 * MIB)]);
+    let Some(home) = RemoteHome::of(&cluster, "agent-1") else { return };
+    let cap = cluster.admin().ok("grant reel --to agent-1 --passes 1");
+    let process = cluster.agent(1).start(&format!("gateway {cap} --cache-mib 8"));
+    let (gateway, all) = (Gateway { cluster: &cluster, cap, process }, noise("texture", 100 * MIB));
+    let mut starts = (0..200).map(|it| (99 - it % 100) * MIB + it / 100 * 2 * TILE);
+    let read = |start: usize| {
+        let range = format!("{start}-{}", start + TILE - 1);
+        let tile = gateway.get("texture", &["-r", &range, "-H", "Countdown-Resumes: by-hash"]);
+        assert!(tile.body == all[start..][..TILE], "{:?} at {start}", tile.outcome());
+    };
+    starts.by_ref().take(10).for_each(read);
+    // Longer than a disk is waited for, if a read can do without it.
+    home.stall_during(Duration::from_secs(10), || starts.for_each(read));
 }
 
 #[test]

@@ -54,6 +54,12 @@ impl<K: Hash + Eq, V: Clone, Fetched> Weighted<K, V, Fetched> {
         self.ready.get(key).map(|(value, _)| value.clone())
     }
 
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let (value, weight) = self.ready.pop(key)?;
+        self.weight -= weight;
+        Some(value)
+    }
+
     /// Gives what has to go. The newest value stays even if it alone is too heavy.
     pub fn keep(&mut self, key: K, value: V, weight: usize) -> Vec<(K, V)> {
         self.weight += weight;

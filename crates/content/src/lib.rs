@@ -43,6 +43,7 @@ mod memory;
 mod name_index;
 mod old_page;
 mod path_proof;
+mod piece_tree;
 mod pieces;
 mod range;
 mod row;
@@ -72,6 +73,7 @@ pub use manifest_copy::{Earlier, ManifestCopy};
 #[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;
 pub use old_page::upgrade_page;
+pub use piece_tree::PieceTree;
 pub use pieces::{FEWEST_PIECES, PieceHash, PieceSearch, Probe, ProvenRuns};
 pub use shape::BLOCK_BYTES;
 pub use source::{Need, Partial, Source, Wait};

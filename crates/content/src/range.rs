@@ -82,12 +82,7 @@ impl Blocks {
         Ok(())
     }
 
-    /// Checks what [`Self::write`] appended.
-    pub fn check(&self, body: &mut Reader) -> Result<(), BadProof> {
-        self.check_visiting(body, |_, _, _| {})
-    }
-
-    /// The same. `visit` is as for [`climb`], from the level of blocks up.
+    /// Checks what [`Self::write`] appended. `visit` is as for [`climb`], from the level of blocks up.
     pub fn check_visiting(
         &self,
         body: &mut Reader,

@@ -7,7 +7,7 @@ use crate::codec::{BadProof, Reader};
 use crate::listing::Proven;
 use crate::range::Blocks;
 use crate::row::Target;
-use crate::{FileEntry, listing, path_proof};
+use crate::{FileEntry, PieceTree, listing, path_proof};
 
 /// Bytes that are proven to be the range that was asked for, clipped only by the end of the file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +15,8 @@ use crate::{FileEntry, listing, path_proof};
 pub struct Verified {
     pub entry: FileEntry,
     pub bytes: Bytes,
+    /// If the read starts a piece of 1 MiB, and that is not short.
+    pub piece: Option<PieceTree>,
 }
 
 /// Checks the reply to a `Read`, and copies nothing.
@@ -38,13 +40,15 @@ pub fn verify_read(
         return Err(BadProof("it serves a read past the end of the file"));
     }
     let first = body.len() - reader.0.len();
-    let mut bytes = Bytes::new();
+    let (mut bytes, mut piece) = (Bytes::new(), None);
     if let Some(blocks) = Blocks::touched_by(entry, offset, length) {
-        blocks.check(&mut reader)?;
+        piece = PieceTree::started_at(offset, entry.size);
+        let visit = |height, _, known: &_| piece.iter_mut().for_each(|it| it.visit(height, known));
+        blocks.check_visiting(&mut reader, visit)?;
         bytes = body.slice(first + blocks.wanted.start..first + blocks.wanted.end);
     }
     reader.finish()?;
-    Ok(Verified { entry, bytes })
+    Ok(Verified { entry, bytes, piece })
 }
 
 /// Takes a file's entry and its proof off the front of a reply.

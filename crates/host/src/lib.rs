@@ -12,6 +12,7 @@ pub mod heap;
 pub mod machine;
 pub mod mounts;
 pub mod process;
+pub mod room;
 pub mod stalls;
 pub mod tcp;
 pub mod writers;

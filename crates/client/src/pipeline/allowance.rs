@@ -121,6 +121,16 @@ impl Allowance {
         is_taken
     }
 
+    /// Whether a stake is left for a block that a hung disk should have kept. The log is on that disk,
+    /// so this goes by the process's own.
+    pub fn may_lose_a_block(&self) -> bool {
+        self.staked < self.most(Stake::Repeat)
+    }
+
+    pub fn on_block_lost(&mut self) {
+        self.staked += 1;
+    }
+
     pub fn give_back(&mut self, stake: Stake) {
         self.staked -= 1;
         self.staked_on_next_files -= u64::from(stake == Stake::NextFile);

@@ -3,23 +3,28 @@
 use std::future::Future;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Verified};
+use countdown_host::Need;
+use countdown_host::room::{Medium, memory_bytes};
+use countdown_model::refill::Terms;
 use countdown_model::{Outcome, Refusal, SharePath};
-use futures::future::join;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::allowance::{Allowance, Guessed, Stake};
+use super::device_cache::{DeviceCache, Found, MIN_SHARED_BYTES, OnDisk, Place};
 use super::forecast::{Forecast, Limits};
 use super::memory::{Memory, Room};
 use super::parts::{self, LONG_BYTES, Parts};
 use super::spill::{Slot, Spill};
 use super::stake_log::StakeLog;
-use super::store::{Block, Evicted, Held, Key, Origin, Store, in_block};
+use super::store::{Block, Evicted, Held, Key, Origin, RECENT_BYTES, Store, in_block};
 use crate::cache::{Flight, launch};
 use crate::outline::Purse;
 use crate::timing::PROGRESS_LIMIT;
@@ -48,6 +53,9 @@ struct Inner {
     memory: Memory,
     store: Mutex<Store>,
     forecast: Mutex<Forecast>,
+    device: OnceLock<Arc<DeviceCache>>,
+    /// Blocks are shared only once these are known.
+    terms: OnceLock<Terms>,
 }
 
 /// Tells the cache, until it is dropped, that a request has yet to take some of a block.
@@ -75,7 +83,8 @@ impl Purse for Weak<Inner> {
 /// Where a read's bytes will come from.
 enum Source {
     Ready(Option<Bytes>),
-    Disk(Arc<Slot>),
+    /// And whether the block was read to the end.
+    Disk((Arc<Slot>, bool), Need),
     /// This range, and perhaps one of the next block that the same call wants.
     Part(Range<u64>, Option<Range<u64>>),
     Whole(Flight<Block>),
@@ -104,9 +113,10 @@ impl BlockReader {
     pub async fn start(capability: Capability, most_bytes: usize) -> Result<Self, Refusal> {
         let (terms, status) =
             tokio::join!(capability.terms(), capability.leaf_status().ask_patiently());
-        terms?;
+        let terms = terms?;
         capability.leaf_status().check()?;
         let blocks = Self::uncounted(capability, most_bytes);
+        blocks.0.terms.get_or_init(|| terms);
         status.iter().for_each(|view| blocks.0.store.lock().allowance.on_status(view));
         blocks.1.set_spare_units(blocks.0.store.lock().allowance.spare_units());
         Ok(blocks)
@@ -118,15 +128,34 @@ impl BlockReader {
             memory: Memory::new(most_bytes),
             store: Mutex::new(Store::new(Allowance::new(log))),
             forecast: Mutex::new(Forecast::new()),
+            device: OnceLock::new(),
+            terms: OnceLock::new(),
         });
         tokio::spawn(watch_status(capability.clone(), Arc::downgrade(&inner)));
         Self(inner, capability)
     }
 
-    /// From now on, a block that leaves the memory before it was read to the end goes to a nameless
-    /// file in `folder`. That holds at most `most_bytes`, and a third of what the disk has free.
+    /// From now on it shares whole blocks with all readers that use `folder`, and keeps there those that
+    /// leave its memory unread. Each of the two takes at most `most_bytes`, and a third of what the disk has
+    /// free. A block that another reader has fetched still costs its unit, but is not sent again.
+    ///
+    /// Only a reader from [`Self::start`] shares, and none through a network's disk. A disk in memory gets an eighth of the process's limit.
     pub fn spill_to(&self, folder: &Path, most_bytes: u64) -> std::io::Result<()> {
-        self.0.store.lock().spill = Some(Spill::create(folder, most_bytes)?);
+        countdown_host::files::private_folder(folder)?;
+        let sample = tempfile::tempfile_in(folder)?;
+        let (medium, memory) = (Medium::of(&sample), self.most_bytes());
+        let most_bytes =
+            if medium == Medium::Memory { most_bytes.min(memory_bytes() / 8) } else { most_bytes };
+        let finished = memory.min(most_bytes as usize).saturating_sub(RECENT_BYTES);
+        self.0.store.lock().spill = Some(Spill::new(folder, sample, most_bytes, finished));
+        if medium != Medium::Network {
+            // The blocks that wait to be written take an eighth more than the memory at most.
+            let writers = (memory / 8 / BLOCK_BYTES as usize).max(1);
+            match DeviceCache::open(folder, most_bytes, writers) {
+                Ok(cache) => _ = self.0.device.set(Arc::new(cache)),
+                Err(error) => tracing::warn!(%error, "blocks are not shared with other processes"),
+            }
+        }
         Ok(())
     }
 
@@ -293,11 +322,11 @@ impl BlockReader {
                         let both = join(self.fetch_part(key, Some(entry), &part), later);
                         Box::pin(both).await.0?.1.get(&range)
                     }
-                    Source::Disk(slot) => {
+                    Source::Disk(slot, need) => {
                         let read = tokio::select! {
                             biased;
                             () = self.revoked() => return Err(Refusal::Revoked),
-                            read = slot.read(in_block(&range)) => read,
+                            read = Box::pin(self.read_slot(&key, entry, slot, &range, need)) => read,
                         };
                         if let Some(bytes) = read {
                             return self.confirm().await.map(|()| bytes);
@@ -309,6 +338,29 @@ impl BlockReader {
             };
             bytes.ok_or_else(|| Refusal::Corrupt(path.clone()))
         }
+    }
+
+    /// A block that is being read for a second time goes back to the memory.
+    async fn read_slot(
+        &self,
+        key: &Key,
+        entry: FileEntry,
+        (slot, is_finished): (Arc<Slot>, bool),
+        range: &Range<u64>,
+        need: Need,
+    ) -> Option<Bytes> {
+        if !is_finished {
+            return slot.read(in_block(range), need).await;
+        }
+        let length = length_of(Some(entry), key.1);
+        let _room = self.0.memory.room(length).await;
+        self.shrink().await;
+        let all = slot.read(0..length as usize, need).await?;
+        let mut store = self.0.store.lock();
+        if self.check().is_ok() {
+            store.recall(key.clone(), entry, all.clone());
+        }
+        Some(all.slice_ref(all.get(in_block(range))?))
     }
 
     fn source(
@@ -324,7 +376,7 @@ impl BlockReader {
             Some(Held::Parts(parts)) if let Some(bytes) = parts.get(range) => {
                 return Source::Ready(Some(bytes));
             }
-            _ => store.spill.as_mut().and_then(|spill| spill.get(key)).map(Source::Disk),
+            _ => store.on_disk(key).map(|slot| Source::Disk(slot, store.need_of_disk())),
         };
         let found = found.or_else(|| store.evicted(key).map(|it| Source::Ready(it.read(range))));
         let found = found.or_else(|| self.flight_of(store, key).map(Source::Whole));
@@ -390,15 +442,50 @@ impl BlockReader {
         room: Option<Room>,
     ) -> Result<Block, Refusal> {
         let (path, start) = (&key.0, key.1 * BLOCK_BYTES);
-        let fetched = self.fetch(path, entry, start..start.saturating_add(BLOCK_BYTES), room).await;
+        let read = pin!(self.read_block(path, entry, start));
+        let fetched = self.fetch(path, entry, length_of(entry, key.1), room, read).await;
         let mut store = self.0.store.lock();
         store.blocks.fetching.pop(&key);
         self.check()?;
         let on_refused = |_: &Refusal| store.allowance.on_refused(&(path.clone(), key.1));
-        let (entry, bytes, _room) = fetched.inspect_err(on_refused)?;
-        let block = Block::new(entry, bytes);
-        store.keep(self.key(path, Some(entry), key.1), Held::Whole(block.clone()));
+        let ((Verified { entry, bytes, .. }, on_disk), _room) = fetched.inspect_err(on_refused)?;
+        let (key, is_shared) = (self.key(path, Some(entry), key.1), on_disk.is_some());
+        let block = Block::new(entry, bytes, on_disk.unwrap_or_default());
+        match is_shared {
+            true => store.keep_passing(key, block.clone()),
+            false => store.keep(key, Held::Whole(block.clone())),
+        }
         Ok(block)
+    }
+
+    /// Spends one unit on the block at `start`. Its bytes come from the device's cache if that has them.
+    async fn read_block(
+        &self,
+        path: &SharePath,
+        entry: Option<FileEntry>,
+        start: u64,
+    ) -> Result<(Verified, Option<OnDisk>), Refusal> {
+        let (capability, index) = (self.1.patient(), start / BLOCK_BYTES);
+        let cache = self.0.device.get().filter(|_| length_of(entry, index) >= MIN_SHARED_BYTES);
+        let Some((cache, terms)) = cache.zip(self.0.terms.get()) else {
+            return Ok((capability.read_once(path, start, BLOCK_BYTES).await?, None));
+        };
+        let place = Place::of(terms.share, self.1.root(terms), path, index);
+        let turn = match cache.find(place, entry).await {
+            Found::Nothing(turn) => turn,
+            Found::Block(unpaid) => {
+                let mut paid = capability.read_once(path, start, 1).await?;
+                if let Some((bytes, on_disk)) = cache.unlock(unpaid, &paid) {
+                    paid.bytes = bytes;
+                    return Ok((paid, Some(on_disk)));
+                }
+                self.0.store.lock().allowance.on_unit_spent();
+                None
+            }
+        };
+        let block = capability.read_once(path, start, BLOCK_BYTES).await?;
+        let on_disk = cache.add(place, turn, &block);
+        Ok((block, on_disk))
     }
 
     /// Also gives the parts of its block that were there.
@@ -408,44 +495,46 @@ impl BlockReader {
         entry: Option<FileEntry>,
         range: &Range<u64>,
     ) -> Result<(FileEntry, Arc<Parts>), Refusal> {
-        let fetched = self.fetch(&path, entry, parts::around(range), None).await;
+        let (Range { start, end }, capability) = (parts::around(range), self.1.patient());
+        let read = pin!(capability.read_once(&path, start, end - start));
+        let length = length_of(entry, index).min(end - start);
+        let fetched = self.fetch(&path, entry, length, None, read).await;
         let mut store = self.0.store.lock();
         self.check()?;
-        let (entry, bytes, _room) =
+        let (Verified { entry, bytes, .. }, _room) =
             fetched.inspect_err(|_| store.allowance.give_back(Stake::Repeat))?;
         let key = self.key(&path, Some(entry), index);
         let held = store.blocks.get(&key);
         let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
-        Arc::make_mut(&mut parts).add(parts::around(range).start, &bytes);
+        Arc::make_mut(&mut parts).add(start, &bytes);
         if !matches!(held, Some(Held::Whole(_))) {
             store.keep(key, Held::Parts(parts.clone()));
         }
         Ok((entry, parts))
     }
 
-    /// Also gives the room that the bytes take until they are stored.
-    async fn fetch(
+    /// Runs `read` once there is room for its `bytes`. Also gives that room, to hold until they are stored.
+    async fn fetch<T>(
         &self,
         path: &SharePath,
         entry: Option<FileEntry>,
-        Range { start, end }: Range<u64>,
+        bytes: u64,
         room: Option<Room>,
-    ) -> Result<(FileEntry, Bytes, Room), Refusal> {
+        read: Pin<&mut impl Future<Output = Result<T, Refusal>>>,
+    ) -> Result<(T, Room), Refusal> {
         let read = async {
             let room = match room {
                 Some(room) => room,
-                None => {
-                    self.await_room(length_of(entry, start / BLOCK_BYTES).min(end - start)).await?
-                }
+                None => self.await_room(bytes).await?,
             };
             self.shrink().await;
             // The handle may have forgotten it since the file was opened.
             entry.into_iter().for_each(|entry| self.1.remember_entry(path, entry));
-            let read = self.1.patient().read_once(path, start, end - start).await;
+            let read = read.await;
             let is_outage =
                 |it: &&Refusal| it.outcome() == Outcome::Unavailable && !it.concerns_one_file();
             self.0.store.lock().outage = read.as_ref().err().filter(is_outage).cloned();
-            read.map(|read| (read.entry, read.bytes, room))
+            read.map(|read| (read, room))
         };
         tokio::select! {
             biased;
@@ -456,7 +545,7 @@ impl BlockReader {
 
     /// In an outage the reads that wait share its refusal, or each would sit out its own in turn.
     async fn await_room(&self, bytes: u64) -> Result<Room, Refusal> {
-        let mut room = std::pin::pin!(self.0.memory.room(bytes));
+        let mut room = pin!(self.0.memory.room(bytes));
         loop {
             if let Ok(room) = timeout(PROGRESS_LIMIT, &mut room).await {
                 return Ok(room);
@@ -468,10 +557,12 @@ impl BlockReader {
     /// Makes the store fit in what fetches and loans leave. It waits for the blocks that go to the
     /// disk, so that a slow disk cannot fill the memory.
     async fn shrink(&self) {
-        let spilled = self.0.store.lock().shrink_to(self.0.memory.left_for_store());
-        for slot in spilled {
-            slot.write().await;
-        }
+        let (spilled, need) = {
+            let mut store = self.0.store.lock();
+            let need = if store.overflow.is_some() { Need::Optional } else { store.need_of_disk() };
+            (store.shrink_to(self.0.memory.left_for_store()), need)
+        };
+        join_all(spilled.into_iter().map(|slot| slot.write(need))).await;
     }
 }
 

@@ -5,17 +5,21 @@
 //! | `forecast` | Which blocks a reader will want next | Yes |
 //! | `allowance`, `stake_log` | How many units may be risked on them, by all of a device's processes | |
 //! | `parts` | When a short read fetches less than a block | Yes |
-//! | `store`, `spill` | The blocks that are kept, in memory and on disk | |
+//! | `store`, `spill` | The blocks that a reader has paid for, in memory and on disk | |
+//! | `device_cache` | The blocks that any of the device's readers has fetched, for the next to pay for | |
+//! | `sealed` | One block on disk, for either | |
 //! | `memory` | Room for the blocks that are outside the store | |
 //! | `blocks`, `open_file` | Reads at any place, for the mount, the gateway and Python | |
 //! | `stream` | One range in order, for `cat` | |
 
 mod allowance;
 mod blocks;
+mod device_cache;
 mod forecast;
 mod memory;
 mod open_file;
 mod parts;
+mod sealed;
 mod spill;
 mod stake_log;
 mod store;

@@ -1,196 +1,216 @@
-//! Blocks that had to leave the memory before they were read to the end.
+//! The blocks that one reader has paid for, and that have left its memory.
 //!
-//! They go to slots of one file that has no name, so that nothing is left after a crash. The hashes
-//! of their stretches stay in memory, and whatever comes back from the disk is checked against them.
+//! Each is a [sealed](super::sealed) file that it keeps open: the device's copy if there is one, and
+//! otherwise one with no name. So no other reader can make it pay again, and a crash leaves nothing.
 
+use std::fs::File;
 use std::hash::Hash;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_host::Patience;
+use countdown_content::PieceTree;
 use countdown_host::errands::{Errands, KeptFile};
+use countdown_host::room::free_bytes;
+use countdown_host::{Need, Patience};
 use parking_lot::Mutex;
 
+use super::sealed::{CLOSING, Key, Sealed};
 use crate::BLOCK_BYTES;
-use crate::cache::{Lru, lru};
+use crate::cache::{Lru, Weighted, lru};
 use crate::disk_cache::ERRANDS;
 use crate::timing::OVERDUE;
 
-/// What one hash covers, and so the least that is read.
-const STRETCH_BYTES: usize = 16 << 10;
-/// The file grows only while the disk has twice its size free, and this much more.
-const SPARE_BYTES: u64 = 64 << 20;
+/// Blocks are added only while the disk has twice their size free, and this much more.
+pub(super) const SPARE_BYTES: u64 = 64 << 20;
+/// They may take one in this many descriptors.
+const DESCRIPTOR_SHARE: u64 = 2;
 
 /// The disk has as long as a peer, since to do without it costs units.
 static DISK: Patience = Patience::new(OVERDUE);
 
-/// Which block is in which slot. The least recently used makes room.
-pub(crate) struct Spill<K> {
-    file: Arc<KeptFile>,
-    slots: Lru<K, Arc<Slot>>,
-    most_slots: usize,
+/// Of each kind, the least recently used makes room.
+pub(super) struct Spill<K> {
+    folder: Arc<PathBuf>,
+    /// Any file on that disk.
+    sample: Arc<KeptFile>,
+    /// Those that were pushed out before they were read to the end.
+    unread: Lru<K, Arc<Slot>>,
+    /// Those that left early, as they were read to the end and were on the disk anyway.
+    finished: Weighted<K, Arc<Slot>>,
+    most_unread: usize,
     /// The disk's free bytes, as it last said.
     free: u64,
     errands: &'static Errands,
 }
 
-pub(crate) struct Slot {
-    file: Arc<KeptFile>,
-    offset: u64,
-    length: usize,
-    state: Mutex<State>,
-}
+pub(super) struct Slot(Mutex<State>);
 
 #[derive(Clone)]
 enum State {
-    Unwritten(Bytes),
-    Written(Arc<[blake3::Hash]>),
+    /// With its offset in its file, and the folder to write it in.
+    Unwritten(Bytes, u64, Arc<PathBuf>),
+    Written(Arc<Sealed>),
     Lost,
 }
 
+/// Whether the disk has failed to answer in time, and has yet to.
+pub(super) fn is_stalled() -> bool {
+    DISK.is_stalled()
+}
+
 impl<K: Hash + Eq + Clone> Spill<K> {
-    pub fn create(folder: &Path, most_bytes: u64) -> io::Result<Self> {
-        countdown_host::files::private_folder(folder)?;
-        let file = Arc::new(KeptFile::new(tempfile::tempfile_in(folder)?, &ERRANDS));
-        let (most_slots, free) = ((most_bytes / BLOCK_BYTES) as usize, free_bytes(&file));
-        Ok(Self { file, slots: lru(), most_slots, free, errands: &ERRANDS })
+    /// `sample` is a file in `folder`. It waits for the disk.
+    pub fn new(folder: &Path, sample: File, unread_bytes: u64, finished_bytes: usize) -> Self {
+        Self {
+            folder: Arc::new(folder.into()),
+            free: free_bytes(&sample),
+            sample: Arc::new(KeptFile::new(sample, &CLOSING)),
+            unread: lru(),
+            finished: Weighted::new(finished_bytes),
+            most_unread: (unread_bytes / BLOCK_BYTES) as usize,
+            errands: &ERRANDS,
+        }
     }
 
-    pub fn get(&mut self, key: &K) -> Option<Arc<Slot>> {
-        self.slots.get(key).filter(|slot| slot.can_be_read()).cloned()
+    /// Also tells whether the block was read to the end.
+    pub fn get(&mut self, key: &K) -> Option<(Arc<Slot>, bool)> {
+        let is_there = |slot: &Arc<Slot>| !matches!(*slot.0.lock(), State::Lost);
+        let unread = self.unread.get(key).cloned().filter(is_there).map(|slot| (slot, false));
+        unread.or_else(|| Some((self.finished.get(key).filter(is_there)?, true)))
     }
 
-    /// Gives `bytes` a slot, from which they can be read at once. The caller must [`Slot::write`] it.
-    /// It takes none from a block that `must_stay`.
+    pub fn keep_finished(&mut self, key: K, sealed: Arc<Sealed>, weight: usize) {
+        self.finished.keep(key, Arc::new(Slot(State::Written(sealed).into())), weight);
+    }
+
+    /// Gives the block at `offset` of its file a slot, from which it can be read at once. The caller must
+    /// [`Slot::write`] it. It takes none from a block that `must_stay`.
     pub fn admit(
         &mut self,
         key: K,
-        bytes: Bytes,
+        (offset, bytes): (u64, Bytes),
+        on_disk: Option<Arc<Sealed>>,
         must_stay: impl Fn(&K) -> bool,
     ) -> Option<Arc<Slot>> {
-        if DISK.is_stalled() {
-            return None;
+        if !self.unread.contains(&key) && !self.has_room() {
+            let oldest = self.unread.iter().rev().find(|(key, _)| !must_stay(key))?.0.clone();
+            self.unread.pop(&oldest);
         }
-        let end = self.slots.len() as u64 * BLOCK_BYTES;
-        let offset = match self.slots.peek(&key).map(|slot| slot.offset) {
-            Some(offset) => offset,
-            None if self.slots.len() < self.most_slots && self.has_room(end) => end,
-            None => {
-                let oldest = self.slots.iter().rev().find(|(key, _)| !must_stay(key))?.0.clone();
-                self.slots.pop(&oldest)?.offset
-            }
-        };
-        let (file, length) = (self.file.clone(), bytes.len());
-        let slot = Arc::new(Slot { file, offset, length, state: State::Unwritten(bytes).into() });
-        self.slots.put(key, slot.clone());
+        let unwritten = State::Unwritten(bytes, offset, self.folder.clone());
+        let slot = Arc::new(Slot(on_disk.map_or(unwritten, State::Written).into()));
+        self.unread.put(key, slot.clone());
         Some(slot)
     }
 
     /// A disk that is late with its answer is not taken for full, as each block would cost a unit.
-    fn has_room(&mut self, size: u64) -> bool {
-        let file = self.file.clone();
-        self.free = self.errands.ask(move || Ok(free_bytes(&file))).unwrap_or(self.free);
-        self.free >= 2 * size + SPARE_BYTES
+    fn has_room(&mut self) -> bool {
+        if self.unread.len() >= self.most_unread || !Sealed::take_less_than(DESCRIPTOR_SHARE) {
+            return false;
+        }
+        let sample = self.sample.clone();
+        self.free = self.errands.ask(move || Ok(free_bytes(&sample))).unwrap_or(self.free);
+        self.free >= 2 * self.unread.len() as u64 * BLOCK_BYTES + SPARE_BYTES
     }
-}
-
-fn free_bytes(file: &KeptFile) -> u64 {
-    rustix::fs::fstatvfs(&**file).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
 }
 
 impl Slot {
-    fn can_be_read(&self) -> bool {
-        match *self.state.lock() {
-            State::Unwritten(_) => true,
-            State::Written(_) => !DISK.is_stalled(),
-            State::Lost => false,
-        }
+    /// Whether a read would wait for the disk.
+    pub fn is_written(&self) -> bool {
+        matches!(*self.0.lock(), State::Written(_))
     }
 
     /// A failure costs only the unit to fetch the block again.
-    pub async fn write(self: Arc<Self>) {
-        let State::Unwritten(bytes) = self.state.lock().clone() else { return };
+    pub async fn write(self: Arc<Self>, need: Need) {
+        let State::Unwritten(bytes, offset, folder) = self.0.lock().clone() else { return };
         let slot = self.clone();
         let write = move || {
-            let hashes = bytes.chunks(STRETCH_BYTES).map(blake3::hash).collect();
-            slot.file.write_all_at(&bytes, slot.offset)?;
-            *slot.state.lock() = State::Written(hashes);
-            Ok(())
+            let (file, tree) = (tempfile::tempfile_in(&*folder)?, PieceTree::of(offset, &bytes));
+            let key = Key::of(&tree);
+            key.write(&bytes, &file)?;
+            let sealed = Sealed::new(KeptFile::new(file, &CLOSING), tree, key);
+            *slot.0.lock() = State::Written(Arc::new(sealed));
+            io::Result::Ok(())
         };
-        if DISK.run(write).await.is_err() {
-            *self.state.lock() = State::Lost;
-        }
+        // A task of its own, so that no slot stays unwritten when its caller leaves.
+        let task = tokio::spawn(async move {
+            if DISK.run_as(need, write).await.is_err() && !self.is_written() {
+                *self.0.lock() = State::Lost;
+            }
+        });
+        task.await.ok();
     }
 
-    /// `None` if the disk hangs, has lost or altered them, or the slot has gone to another block.
-    pub async fn read(self: Arc<Self>, range: Range<usize>) -> Option<Bytes> {
-        let state = self.state.lock().clone();
-        let hashes = match state {
-            State::Unwritten(bytes) => return Some(bytes.slice_ref(bytes.get(range)?)),
-            State::Written(hashes) => hashes,
+    /// `None` if the disk has lost or altered them, or hangs and they are not needed from there.
+    pub async fn read(self: Arc<Self>, range: Range<usize>, need: Need) -> Option<Bytes> {
+        let state = self.0.lock().clone();
+        let sealed = match state {
+            State::Unwritten(bytes, ..) => return Some(bytes.slice_ref(bytes.get(range)?)),
+            State::Written(sealed) => sealed,
             State::Lost => return None,
         };
         let read = move || {
-            let checked = self.read_checked(range, &hashes);
+            let checked = sealed.read(range);
             if checked.is_none() {
-                *self.state.lock() = State::Lost;
+                *self.0.lock() = State::Lost;
             }
             Ok(checked)
         };
-        DISK.run(read).await.ok()?
-    }
-
-    fn read_checked(&self, range: Range<usize>, hashes: &[blake3::Hash]) -> Option<Bytes> {
-        let first = range.start / STRETCH_BYTES;
-        let (start, end) = (first * STRETCH_BYTES, range.end.next_multiple_of(STRETCH_BYTES));
-        let mut bytes = vec![0; end.min(self.length).checked_sub(start)?];
-        self.file.read_exact_at(&mut bytes, self.offset + start as u64).ok()?;
-        let mut stretches = bytes.chunks(STRETCH_BYTES).zip(&hashes[first..]);
-        stretches.all(|(stretch, hash)| blake3::hash(stretch) == *hash).then_some(())?;
-        let bytes = Bytes::from(bytes);
-        Some(bytes.slice_ref(bytes.get(range.start - start..range.end - start)?))
+        DISK.run_as(need, read).await.ok()?
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
+    fn spill_of_two(folder: &Path) -> Spill<u8> {
+        Spill::new(folder, tempfile::tempfile_in(folder).unwrap(), 2 * BLOCK_BYTES, 0)
+    }
+
     async fn keep(spill: &mut Spill<u8>, key: u8) -> Arc<Slot> {
-        let slot = spill.admit(key, vec![key; 40_000].into(), |_| false).unwrap();
-        assert_eq!(slot.clone().read(5..7).await.unwrap()[..], [key; 2]);
-        slot.clone().write().await;
+        let slot = spill.admit(key, (0, vec![key; 40_000].into()), None, |_| false).unwrap();
+        assert_eq!(slot.clone().read(5..7, Need::Required).await.unwrap()[..], [key; 2]);
+        slot.clone().write(Need::Required).await;
         slot
     }
 
     #[test]
     fn a_disk_that_is_late_to_tell_its_room_still_gets_blocks() {
         let folder = tempfile::tempdir().unwrap();
-        let mut spill = Spill::create(folder.path(), 2 * BLOCK_BYTES).unwrap();
+        let mut spill = spill_of_two(folder.path());
         static HELD_UP: Errands = Errands::new();
         spill.errands = &HELD_UP;
         let (_resume, late) = std::sync::mpsc::channel::<()>();
         HELD_UP.post(move || _ = late.recv());
-        assert!(spill.admit(1, vec![1; 9].into(), |_| false).is_some());
+        assert!(spill.admit(1, (0, vec![1; 9].into()), None, |_| false).is_some());
     }
 
     #[tokio::test]
     async fn it_is_bounded_has_no_name_and_never_gives_other_bytes() {
         let folder = tempfile::tempdir().unwrap();
-        let mut spill = Spill::create(folder.path(), 2 * BLOCK_BYTES).unwrap();
-        let (first, second) = (keep(&mut spill, 1).await, keep(&mut spill, 2).await);
+        let mut spill = spill_of_two(folder.path());
+        keep(&mut spill, 1).await;
+        keep(&mut spill, 2).await;
         let third = keep(&mut spill, 3).await;
-        assert!(spill.get(&1).is_none() && first.read(0..9).await.is_none());
-        assert_eq!(third.read(16_000..40_000).await.unwrap(), vec![3; 24_000]);
-        assert!(spill.file.metadata().unwrap().len() <= 2 * BLOCK_BYTES);
+        assert!(spill.get(&1).is_none() && spill.get(&2).is_some());
+        assert_eq!(third.read(16_000..40_000, Need::Required).await.unwrap(), vec![3; 24_000]);
         assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 
-        spill.file.write_all_at(&[0], second.offset + 20_000).unwrap();
-        assert!(second.clone().read(0..9).await.is_some());
-        assert!(second.read(19_000..19_009).await.is_none() && spill.get(&2).is_none());
+        let (bytes, file) = (Bytes::from(vec![4; 40_000]), tempfile::tempfile().unwrap());
+        let tree = PieceTree::of(BLOCK_BYTES, &bytes);
+        let (key, mut byte) = (Key::of(&tree), [0]);
+        key.write(&bytes, &file).unwrap();
+        file.read_exact_at(&mut byte, 20_000).unwrap();
+        file.write_all_at(&[!byte[0]], 20_000).unwrap();
+        let sealed = Arc::new(Sealed::new(KeptFile::new(file, &CLOSING), tree, key));
+        let rotten = spill.admit(4, (BLOCK_BYTES, bytes), Some(sealed), |_| false).unwrap();
+        assert!(rotten.clone().read(0..9, Need::Required).await.is_some());
+        assert!(rotten.read(19_000..19_009, Need::Required).await.is_none());
+        assert!(spill.get(&4).is_none());
     }
 }

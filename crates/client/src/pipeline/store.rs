@@ -1,22 +1,25 @@
 //! The verified blocks that one cache holds or is fetching, and what they have cost.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
+use countdown_host::Need;
 use countdown_model::{Hash, Refusal, SharePath};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::allowance::{Allowance, Stake};
+use super::device_cache::OnDisk;
 use super::memory::MIN_WEIGHT;
 use super::parts::{self, Parts};
-use super::spill::{Slot, Spill};
+use super::spill::{self, Slot, Spill};
 use crate::BLOCK_BYTES;
 use crate::cache::{Lru, Weighted, lru};
 
-/// What one bit of [`Block::unread`] stands for.
+/// What one bit of [`Progress::unread`] stands for.
 const STRETCH_BYTES: usize = BLOCK_BYTES as usize / 64;
 
 /// What a request with a claim is taken to hold outside the store, in its connection's buffers.
@@ -25,9 +28,14 @@ const REQUEST_BYTES: usize = 32 << 10;
 /// Claimed blocks stay up to this weight however small the cache is, or a few readers would drop each other's.
 const CLAIMED_BYTES: usize = 8 << 20;
 
+/// This much of what was read to the end stays in memory though it is on disk, for readers that look back.
+pub(super) const RECENT_BYTES: usize = 2 << 20;
+
 pub(super) struct Store {
     pub blocks: Weighted<Key, Held, Block>,
     pub spill: Option<Spill<Key>>,
+    /// The blocks that may leave the memory once they are read to the end, oldest first.
+    passing: VecDeque<(Key, Weak<Progress>)>,
     /// Takes the unread blocks that the disk cannot.
     pub overflow: Option<UnboundedSender<Arc<Evicted>>>,
     /// Those that it may still hold.
@@ -70,8 +78,13 @@ pub(super) enum Held {
 pub(super) struct Block {
     pub entry: FileEntry,
     bytes: Bytes,
+    progress: Arc<Progress>,
+}
+
+struct Progress {
     /// A bit for each stretch that no read has touched. A stream leaves none, and is never spilled.
-    unread: Arc<AtomicU64>,
+    unread: AtomicU64,
+    on_disk: OnDisk,
 }
 
 /// A block that had to leave its cache before it was read to the end. The cache still answers reads
@@ -96,8 +109,17 @@ impl Evicted {
 impl Store {
     pub fn new(allowance: Allowance) -> Self {
         let blocks = Weighted::new(usize::MAX);
-        let (spill, overflow, evicted, outage) = Default::default();
-        Self { blocks, spill, overflow, evicted, allowance, claims: lru(), peak_claims: 0, outage }
+        Self {
+            blocks,
+            spill: None,
+            passing: VecDeque::new(),
+            overflow: None,
+            evicted: Vec::new(),
+            allowance,
+            claims: lru(),
+            peak_claims: 0,
+            outage: None,
+        }
     }
 
     pub fn claim(&mut self, block: (SharePath, u64)) {
@@ -113,8 +135,27 @@ impl Store {
         }
     }
 
+    /// A disk that hangs is done without only while stakes can pay for the blocks again.
+    pub fn need_of_disk(&self) -> Need {
+        if self.allowance.may_lose_a_block() { Need::Optional } else { Need::Required }
+    }
+
+    /// The slot that a read of this block should go to, and whether the block was read to the end.
+    pub fn on_disk(&mut self, key: &Key) -> Option<(Arc<Slot>, bool)> {
+        let (slot, is_finished) = self.spill.as_mut()?.get(key)?;
+        let is_out_of_reach = slot.is_written() && self.does_without_disk();
+        (!is_out_of_reach).then_some((slot, is_finished))
+    }
+
+    fn does_without_disk(&self) -> bool {
+        spill::is_stalled() && self.need_of_disk() == Need::Optional
+    }
+
     /// The stake that waited for this fetch, if any, is now spent.
-    pub fn on_fetch(&mut self, (path, index, _): &Key) {
+    pub fn on_fetch(&mut self, key @ (path, index, _): &Key) {
+        if self.spill.as_mut().is_some_and(|spill| spill.get(key).is_some()) {
+            self.allowance.on_block_lost();
+        }
         self.claims
             .peek_mut(&(path.clone(), *index))
             .into_iter()
@@ -123,7 +164,7 @@ impl Store {
 
     pub fn has(&mut self, key: &Key) -> bool {
         matches!(self.blocks.get(key), Some(Held::Whole(_)))
-            || self.spill.as_mut().is_some_and(|spill| spill.get(key).is_some())
+            || self.on_disk(key).is_some()
             || self.evicted(key).is_some()
     }
 
@@ -150,6 +191,38 @@ impl Store {
         self.put(key, held);
     }
 
+    /// Like [`Self::keep`], for a block that the device's cache has or will have. It also lets earlier
+    /// ones go that were read to the end, so that a stream takes little memory.
+    pub fn keep_passing(&mut self, key: Key, block: Block) {
+        self.passing.push_back((key.clone(), Arc::downgrade(&block.progress)));
+        self.keep(key, Held::Whole(block));
+        let Self { passing, blocks, claims, spill: Some(spill), .. } = self else { return };
+        let mut recent = 0;
+        for place in (0..passing.len()).rev() {
+            let (key, progress) = &passing[place];
+            let Some(progress) = progress.upgrade() else {
+                passing.remove(place);
+                continue;
+            };
+            let is_read = progress.unread.load(Ordering::Relaxed) == 0;
+            let Some(sealed) = progress.on_disk.get().filter(|_| is_read) else { continue };
+            recent += sealed.length();
+            if recent > RECENT_BYTES && !claims.contains(&(key.0.clone(), key.1)) {
+                if let Some(held) = blocks.remove(key) {
+                    spill.keep_finished(key.clone(), sealed.clone(), held.weight(key));
+                }
+                passing.remove(place);
+            }
+        }
+    }
+
+    /// Takes back a block that had left early, and is being read again.
+    pub fn recall(&mut self, key: Key, entry: FileEntry, bytes: Bytes) {
+        let block = Block::new(entry, bytes, OnDisk::default());
+        block.progress.unread.store(0, Ordering::Relaxed);
+        self.put(key, Held::Whole(block));
+    }
+
     /// Gives the slots of the blocks that it pushes out to the disk.
     ///
     /// A claimed block that the disk cannot take is dropped only past [`CLAIMED_BYTES`], and if a stake
@@ -161,12 +234,17 @@ impl Store {
         while let Some((key, held)) = self.blocks.pop_beyond(bytes) {
             let Held::Whole(block) = &held else { continue };
             let is_claimed = |(path, index, _): &Key| self.claims.contains(&(path.clone(), *index));
-            if block.unread.load(Ordering::Relaxed) == 0 && !is_claimed(&key) {
+            if block.progress.unread.load(Ordering::Relaxed) == 0 && !is_claimed(&key) {
                 continue;
             }
-            let admit =
-                |it: &mut Spill<Key>| it.admit(key.clone(), block.bytes.clone(), is_claimed);
-            if let Some(slot) = self.spill.as_mut().and_then(admit) {
+            let on_disk = block.progress.on_disk.get().cloned();
+            // The kernel's cache is a better place than a disk that hangs.
+            let passes_disk_by = on_disk.is_none()
+                && self.spill.is_some()
+                && (self.does_without_disk() || (spill::is_stalled() && self.overflow.is_some()));
+            let content = (key.1 * BLOCK_BYTES, block.bytes.clone());
+            let admit = |it: &mut Spill<Key>| it.admit(key.clone(), content, on_disk, is_claimed);
+            if let Some(slot) = self.spill.as_mut().filter(|_| !passes_disk_by).and_then(admit) {
                 slots.push(slot);
             } else if let Some(overflow) = &self.overflow {
                 let evicted = Arc::new(Evicted { key, block: block.clone() });
@@ -177,6 +255,8 @@ impl Store {
                 stayed += held.weight(&key);
                 bytes = bytes.saturating_sub(held.weight(&key));
                 staying.push((key, held));
+            } else if passes_disk_by {
+                self.allowance.on_block_lost();
             }
         }
         staying.into_iter().for_each(|(key, held)| self.put(key, held));
@@ -206,14 +286,15 @@ impl Held {
 }
 
 impl Block {
-    pub fn new(entry: FileEntry, bytes: Bytes) -> Self {
-        Self { entry, unread: Arc::new(AtomicU64::new(stretches(&(0..bytes.len())))), bytes }
+    pub fn new(entry: FileEntry, bytes: Bytes, on_disk: OnDisk) -> Self {
+        let unread = AtomicU64::new(stretches(&(0..bytes.len())));
+        Self { entry, bytes, progress: Arc::new(Progress { unread, on_disk }) }
     }
 
     /// `None` if it is shorter than its file's entry says.
     pub fn read(&self, range: &Range<u64>) -> Option<Bytes> {
         let range = in_block(range);
-        self.unread.fetch_and(!stretches(&range), Ordering::Relaxed);
+        self.progress.unread.fetch_and(!stretches(&range), Ordering::Relaxed);
         Some(self.bytes.slice_ref(self.bytes.get(range)?))
     }
 }

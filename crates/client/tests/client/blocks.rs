@@ -119,7 +119,7 @@ async fn read_tiles(blocks: &BlockReader, size: u64, count: usize, reopens: bool
     }
 }
 
-fn bytes_asked_for(world: &World) -> u64 {
+pub fn bytes_asked_for(world: &World) -> u64 {
     let length = |request: &Operation| match request {
         Operation::Read { length, .. } => u64::from(*length),
         _ => 0,
@@ -163,4 +163,26 @@ async fn a_stream_fetches_no_part_but_after_a_seek_and_never_uses_the_disk() {
         assert_eq!(spent_in_the_end(&world).await, units, "from {from}");
         assert!((2..6).all(|block| !blocks.has(&path("f"), block * MIB)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_do_not_go_on_from_each_other_fetch_only_their_own_ranges() {
+    let world = World::new(1, &[("f", 32 * MIB)]);
+    let file = counted_reader(&world, 64, 100_000).await.open(&path("f")).await.unwrap();
+    // Neighbouring blocks, one block twice, across a block's end, and as long as a block.
+    let tiles =
+        [(4, 9, 1), (5, 9, 1), (6, 9, 20), (6, 50, 1), (7, 63, 2), (20, 30, 64), (9, 0, 40)];
+    let (all, mut wanted) = (contents(32 * MIB), MIB);
+    for (block, tile, count) in tiles {
+        let (start, length) = (block * MIB + tile * TILE, count * TILE);
+        for is_request in [false, true] {
+            let (mut request, start) = (file.reopen(), start + u64::from(is_request) * 10 * MIB);
+            request.will_read_to(start + length);
+            let read = if is_request { &request } else { &file }.read(start, length).await;
+            assert!(read.unwrap() == all[start as usize..][..length as usize]);
+            wanted += length;
+        }
+    }
+    spent_in_the_end(&world).await;
+    assert_eq!(bytes_asked_for(&world), wanted);
 }

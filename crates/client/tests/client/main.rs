@@ -2,6 +2,7 @@
 //! clock wherever no disk is involved, so the bounds on it do not depend on the machine.
 
 mod blocks;
+mod device_cache;
 mod downloads;
 mod failover;
 mod fetching;

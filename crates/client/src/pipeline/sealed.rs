@@ -1,0 +1,93 @@
+//! A block on disk. It is encrypted, and its key and hashes are only in the memory of those who paid for it.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use bytes::Bytes;
+use countdown_content::PieceTree;
+use countdown_host::errands::{Errands, KeptFile};
+
+/// A block is encrypted and written in pieces that stay in the processor's cache.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// Closing a file that was deleted waits for the disk.
+pub(super) static CLOSING: Errands = Errands::new();
+static OPEN: AtomicU64 = AtomicU64::new(0);
+
+/// Its file is open, so it outlasts its name in the device's cache, and ends with the process.
+pub(super) struct Sealed {
+    file: KeptFile,
+    tree: PieceTree,
+    key: Key,
+}
+
+/// A key encrypts only the bytes that it was derived from, so every block counts from zero.
+#[derive(Clone, Copy)]
+pub(super) struct Key([u8; 16]);
+
+impl Key {
+    /// A block with no secret is never shared, so any key will do.
+    pub fn of(tree: &PieceTree) -> Self {
+        let secret = tree.secret().unwrap_or_else(rand::random);
+        Self(*secret.first_chunk().expect("it is longer"))
+    }
+
+    /// Encrypts or decrypts `bytes`, which start at a stretch at `offset` in their block.
+    pub fn apply(self, offset: usize, bytes: &mut [u8]) {
+        let counter = (offset as u128 / 16).to_be_bytes();
+        let key = UnboundCipherKey::new(&AES_128, &self.0).and_then(EncryptingKey::ctr);
+        key.and_then(|key| key.less_safe_encrypt(bytes, EncryptionContext::Iv128(counter.into())))
+            .expect("the key and the counter fit the cipher");
+    }
+
+    /// Writes a block to `file`, and gives the checksum of what it wrote.
+    pub fn write(self, bytes: &[u8], mut file: &File) -> io::Result<u32> {
+        let (mut buffer, mut checksum) = (Vec::new(), crc32fast::Hasher::new());
+        for (offset, piece) in (0..).step_by(WRITE_BYTES).zip(bytes.chunks(WRITE_BYTES)) {
+            piece.clone_into(&mut buffer);
+            self.apply(offset, &mut buffer);
+            checksum.update(&buffer);
+            file.write_all(&buffer)?;
+        }
+        Ok(checksum.finalize())
+    }
+}
+
+impl Sealed {
+    /// `tree` is that of the whole block, as verified.
+    pub fn new(file: KeptFile, tree: PieceTree, key: Key) -> Self {
+        OPEN.fetch_add(1, Relaxed);
+        Self { file, tree, key }
+    }
+
+    /// Whether all of them together take less than one in `share` of the process's descriptors.
+    pub fn take_less_than(share: u64) -> bool {
+        OPEN.load(Relaxed) < countdown_host::room::descriptors() / share
+    }
+
+    pub fn length(&self) -> usize {
+        self.tree.extent().1
+    }
+
+    /// `None` if the disk has lost or altered any of `range`. It waits for the disk.
+    pub fn read(&self, range: Range<usize>) -> Option<Bytes> {
+        const STRETCH: usize = PieceTree::STRETCH_BYTES;
+        let (first, end) = (range.start / STRETCH, range.end.next_multiple_of(STRETCH));
+        let start = first * STRETCH;
+        let mut bytes = vec![0; end.min(self.length()).checked_sub(start)?];
+        self.file.read_exact_at(&mut bytes, start as u64).ok()?;
+        self.key.apply(start, &mut bytes);
+        let bytes = Some(Bytes::from(bytes)).filter(|it| self.tree.has(first, it))?;
+        Some(bytes.slice_ref(bytes.get(range.start - start..range.end - start)?))
+    }
+}
+
+impl Drop for Sealed {
+    fn drop(&mut self) {
+        OPEN.fetch_sub(1, Relaxed);
+    }
+}
