@@ -1,5 +1,6 @@
 //! The folder that is mounted on: checking it, unmounting it, and clearing it after a crash.
 
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -21,6 +22,7 @@ const UNMOUNTER_POLLS: u32 = 50;
 /// And a mount that is starting gets this many to finish before another looks.
 const TURN_POLLS: u32 = 150;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SYSTEM_PATH: &str = "/usr/local/bin:/usr/bin:/bin:/usr/sbin:/sbin";
 /// Unless it is sent a line, unmounts a folder that no longer answers once stdin is closed, and
 /// leaves a note of that.
 const UNMOUNTER_SCRIPT: &str =
@@ -102,7 +104,7 @@ impl Unmounter {
         let note = std::path::absolute(death_note(point.path(), records))?;
         // It was about an earlier mount.
         fs::remove_file(&note).ok();
-        let mut shell = Command::new("sh");
+        let mut shell = helper("sh");
         shell.args(["-c", UNMOUNTER_SCRIPT, "unmounter"]).args(detach_words());
         // In a group of its own, so that a signal to the mount's group spares it.
         shell.env("FOLDER", point.path()).env("NOTE", note).current_dir("/").process_group(0);
@@ -138,12 +140,21 @@ fn clear_dead_mount(folder: &Path) -> io::Result<()> {
 
 fn detach(folder: &Path) -> io::Result<()> {
     let [program, options] = detach_words();
-    let output = Command::new(program).arg(options).arg(folder).output();
+    let output = helper(program).arg(options).arg(folder).output();
     let output = output.map_err(|error| io::Error::other(format!("{program}: {error}")))?;
     if output.status.success() {
         return Ok(());
     }
     Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim_end().to_owned()))
+}
+
+/// The caller's PATH may lead into the mount, and a search ends at its first error.
+fn helper(program: &str) -> Command {
+    let mut path = OsString::from(SYSTEM_PATH);
+    path.extend(std::env::var_os("PATH").into_iter().flat_map(|own| [":".into(), own]));
+    let mut command = Command::new(program);
+    command.env("PATH", path);
+    command
 }
 
 fn detach_words() -> [&'static str; 2] {
