@@ -2,13 +2,14 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
 use anyhow::{Context as _, Result, anyhow};
 use countdown_client::BlockReader;
+use countdown_host::private_view::PrivateView;
 use countdown_model::Refusal;
 use countdown_model::delivery::Spelled;
 use countdown_mount::{MountPoint, Readers, Refused};
@@ -45,6 +46,10 @@ pub struct Run {
     /// Mount on this empty folder, which is made if it is missing [default: a temporary one]
     #[arg(long, value_name = "DIR")]
     at: Option<PathBuf>,
+    /// Show the mount at --at only to the command, so that other jobs can use that path too. With
+    /// --output, the command may write there, and that is what is delivered
+    #[arg(long, requires = "at")]
+    private: bool,
     /// After a clean run, put what the command wrote in $COUNTDOWN_OUTPUT under this capability
     #[arg(long, value_name = "WRITE_CAP")]
     output: Option<String>,
@@ -65,6 +70,9 @@ pub struct Run {
 
 /// A folder that is removed when this is dropped. Never its contents, which would be the share's.
 struct Temporary(PathBuf);
+
+/// The folder that an overlay needs for itself, which is removed when this is dropped.
+struct OverlayWork(PathBuf);
 
 impl Run {
     pub async fn run(self, context: &Context) -> Result<()> {
@@ -131,12 +139,15 @@ impl Run {
         signals: &mut Signals,
     ) -> Result<(Result<ExitStatus>, Refused)> {
         let mut temporary = None;
-        let dir = match &self.at {
+        let dir = match self.at.as_ref().filter(|_| !self.private) {
             Some(dir) => dir,
             None => &temporary.insert(Temporary::new()?).0,
         };
         let point = MountPoint::prepare(dir).map_err(mount::failed("mount on", dir))?;
         let mount = mount::start(context, blocks, &point, Readers::Owner).await?;
+        if self.private && output.is_some() {
+            mount.show_as_writable();
+        }
         let (refusals, (stop, stopped)) = (mount.refusals(), oneshot::channel::<()>());
         let serving = tokio::spawn(mount.serve(async { stopped.await.unwrap_or_default() }));
 
@@ -171,13 +182,25 @@ impl Run {
         let (program, arguments) = self.command.split_first().expect("it is required");
         let mut command = Command::new(program);
         command.args(arguments).env(INPUT, input).envs(output.map(|folder| (OUTPUT, folder)));
-        // Otherwise it would inherit the empty folder that the mount now covers.
-        if std::env::current_dir().is_ok_and(|folder| folder == input) {
+        let work = output.filter(|_| self.private).map(OverlayWork::beside).transpose()?;
+        if let Some(at) = self.at.as_ref().filter(|_| self.private) {
+            let at = MountPoint::prepare(at).map_err(mount::failed("mount on", at))?;
+            let writes_to = output.zip(work.as_ref().map(|it| &*it.0));
+            PrivateView { at: at.path(), shows: input, writes_to }.give_to(command.as_std_mut())?;
+            command.env(INPUT, at.path()).envs(output.map(|_| (OUTPUT, at.path())));
+        } else if std::env::current_dir().is_ok_and(|folder| folder == input) {
+            // Otherwise it would inherit the empty folder that the mount now covers.
             command.current_dir(input);
         }
         let stragglers = output.map(|_| Stragglers::adopt()).transpose();
         let stragglers = stragglers.context("cannot keep track of the command's processes")?;
         let mut child = command.spawn().map_err(|error| {
+            if let Some(cause) = PrivateView::cause_of(&error) {
+                return Refusal::LocalFault(format!(
+                    "cannot give the command a private view: {cause}; that takes root or user \
+                     namespaces, and with --output a TMPDIR on a local disk"
+                ));
+            }
             let program = shown(program.as_ref());
             Refusal::BadInput(format!("cannot run `{program}`: {error}; check its name and PATH"))
         })?;
@@ -203,6 +226,22 @@ impl Run {
 
 fn code_of(signal: Signal) -> i32 {
     SIGNAL_CODES + signal.as_raw()
+}
+
+impl OverlayWork {
+    fn beside(output: &Path) -> Result<Self> {
+        let folder = output.with_file_name("work");
+        fs::create_dir(&folder).context("cannot make a temporary folder; set TMPDIR")?;
+        Ok(Self(folder))
+    }
+}
+
+impl Drop for OverlayWork {
+    fn drop(&mut self) {
+        // The kernel makes this one with no permissions.
+        fs::set_permissions(self.0.join("work"), PermissionsExt::from_mode(0o700)).ok();
+        fs::remove_dir_all(&self.0).ok();
+    }
 }
 
 impl Temporary {

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
 
-use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, skip, write};
 use crate::true_copies::shell;
 
 /// `agent-1` runs a shell script, with the temporary folder `tmp`.
@@ -321,4 +321,60 @@ fn a_job_whose_folder_has_become_another_mount_fails_and_leaves_that_alone() {
         assert!(ran.code == 1 && ran.stderr.contains("taken away"), "{ran:?}");
         assert_eq!(unmounted.code, 0, "{unmounted:?}");
     }
+}
+
+/// Whether this user may have mounts of its own.
+pub fn has_namespaces() -> bool {
+    let words = if rustix::process::geteuid().is_root() { "-m" } else { "-rm" };
+    let has = Command::new("unshare").args([words, "true"]).status().is_ok_and(|it| it.success());
+    if !has {
+        skip("mount namespaces");
+    }
+    has
+}
+
+#[test]
+fn private_jobs_at_one_path_each_see_their_own_capability_and_nobody_else_sees_either() {
+    if !has_namespaces() {
+        return;
+    }
+    let cluster = Cluster::new();
+    cluster.share(&[("a/f", 9), ("b/f", 9)]);
+    let jobs = ["a", "b"].map(|shot| {
+        let cap = cluster.admin().ok(&format!("grant reel --to agent-1 --reads 9 --path {shot}"));
+        let script = format!(
+            r#"touch {shot}.began; until [ -e go ]; do sleep 0.05; done
+            [ "$COUNTDOWN_INPUT" -ef show ] && [ "$(ls show)" = {shot} ] && cmp {{show,reel}}/{shot}/f"#
+        );
+        let job = job(&cluster, &format!("{cap} --at show --private"), &script).spawn().unwrap();
+        wait_for(&cluster, &format!("{shot}.began"));
+        job
+    });
+    let outside = fs::read_dir(cluster.path("show")).unwrap().count();
+    write(cluster.path("go"), "");
+    assert_eq!((jobs.map(|mut it| it.wait().unwrap().code()), outside), ([Some(0); 2], 0));
+    assert!(is_clean(&cluster));
+    cluster
+        .agent(1)
+        .refused(2, &format!("run {} --at show --private -- nonesuch", cluster.grant(9)));
+}
+
+#[test]
+fn a_job_pays_for_what_an_earlier_job_has_cached_and_a_revoked_one_gets_none_of_it() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 5 * MIB), ("g", 5 * MIB)]);
+    let cached = || fs::read_dir(cluster.path("homes/agent-1/cache/blocks")).unwrap().count();
+    let first = cluster.agent(1).start(&format!("mount {} first --foreground", cluster.grant(99)));
+    shell(&cluster, "cmp first/f reel/f; cmp first/g reel/g");
+    eventually("the blocks are cached beside their tally", || (cached() == 11).then_some(()));
+    drop(first);
+
+    let cap = cluster.grant(99);
+    let script = format!(
+        r#"cmp "$COUNTDOWN_INPUT/f" reel/f && {BINARY} --home homes/admin revoke {cap} --wait &&
+        cat "$COUNTDOWN_INPUT/g" > leaked"#
+    );
+    assert_eq!(Ran::of(&mut job(&cluster, &cap, &script), "").code, 4);
+    assert_eq!(fs::read(cluster.path("leaked")).unwrap(), b"");
+    assert_eq!(cluster.admin().settled(&cap)["served"], 5);
 }

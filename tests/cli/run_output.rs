@@ -129,3 +129,27 @@ fn a_job_that_leaves_no_file_fails_and_an_empty_file_is_enough() {
     assert!(!node.cluster.path("reel/sh010").exists());
     assert_eq!((node.run("", "touch done").code, node.delivered("done")), (0, Some("".into())));
 }
+
+#[test]
+fn what_a_private_job_writes_beside_its_scene_is_delivered_and_nothing_else() {
+    if !crate::run::has_namespaces() {
+        return;
+    }
+    let node = Node::new();
+    let node = Node { run: format!("{} --at show --private", node.run), ..node };
+    let script =
+        "cd plates && [ $(stat -c %a .) = 755 ] && cmp f $COUNTDOWN_INPUT/../reel/plates/f &&
+        mkdir ../renders && echo frame > ../renders/new && mv ../renders/{new,1} && echo log > log";
+    let ran = node.run("", script);
+    assert_eq!(ran.code, 0, "{ran:?}");
+    assert_eq!(node.delivered("renders/1").unwrap(), "frame\n");
+    assert_eq!(node.delivered("plates/log").unwrap(), "log\n");
+    assert!(node.left().is_empty() && node.delivered("renders/new").is_none());
+
+    let plate = || fs::read(node.cluster.path("reel/plates/f")).unwrap();
+    let before = plate();
+    for script in ["echo more >> plates/f", "rm plates/f; touch plates/g"] {
+        let ran = node.run("", script);
+        assert!(ran.code != 0 && plate() == before, "{script}: {ran:?}");
+    }
+}

@@ -11,6 +11,7 @@ pub mod files;
 pub mod heap;
 pub mod machine;
 pub mod mounts;
+pub mod private_view;
 pub mod process;
 pub mod room;
 pub mod stalls;

@@ -27,6 +27,8 @@ pub struct Inodes {
     by_path: HashMap<SharePath, (INodeNo, u64)>,
     owner: (u32, u32),
     next_private: u64,
+    /// See [`crate::Mount::show_as_writable`].
+    pub looks_writable: bool,
 }
 
 /// A name as one version has it.
@@ -62,7 +64,7 @@ impl Inodes {
     pub fn new() -> Self {
         let owner = (getuid().as_raw(), getgid().as_raw());
         let (nodes, by_path) = Default::default();
-        Self { nodes, by_path, owner, next_private: FIRST_PRIVATE }
+        Self { nodes, by_path, owner, next_private: FIRST_PRIVATE, looks_writable: false }
     }
 
     pub fn seen(&self, inode: INodeNo) -> Option<Seen> {
@@ -208,7 +210,7 @@ impl Inodes {
             ctime: date,
             crtime: date,
             kind: file_type,
-            perm,
+            perm: if self.looks_writable { perm | 0o200 } else { perm },
             // For a folder, 1 tells `find` that its subfolders are not counted.
             nlink: 1,
             uid: self.owner.0,

@@ -110,6 +110,12 @@ impl Mount {
         Ok(Self { session, state, unmounter, point, device })
     }
 
+    /// Has every mode allow its owner to write, for an overlay that takes the writes. Call it before
+    /// [`Self::serve`].
+    pub fn show_as_writable(&self) {
+        self.state.inodes.lock().looks_writable = true;
+    }
+
     /// Gives a function that says what this mount has refused so far. That gives `None` once the
     /// folder shows anything else, even another capability.
     pub fn refusals(&self) -> impl Fn() -> io::Result<Option<Refused>> + use<> {
