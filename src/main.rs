@@ -5,6 +5,7 @@ mod commands;
 mod context;
 mod daemon;
 mod expected;
+mod heap;
 mod input;
 mod lifetime;
 mod long_list;
@@ -84,6 +85,7 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     }
     if cli.command.reads_blocks() {
         countdown_host::heap::keep_freed_memory();
+        heap::split();
     }
     start_logging(cli.command.is_server(), out);
     let home = cli.home.or_else(|| Some(dirs::data_dir()?.join("countdown")));
