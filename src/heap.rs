@@ -9,7 +9,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use libmimalloc_sys::{mi_free, mi_is_in_heap_region, mi_malloc_aligned};
+use libmimalloc_sys::{mi_any_heap_contains, mi_free, mi_malloc_aligned, mi_zalloc_aligned};
 
 /// A file's bytes come in larger allocations, which a cache keeps for long.
 const SMALL_BYTES: usize = 8 << 10;
@@ -24,7 +24,7 @@ struct Heap;
 /// Has mimalloc make the small allocations from now on. Call it before any thread is started.
 /// Servers do without it, as it takes some MiB more.
 pub fn split() {
-    IS_SPLIT.store(std::env::var_os("NO_SPLIT").is_none(), Relaxed);
+    IS_SPLIT.store(true, Relaxed);
 }
 
 fn is_small(bytes: usize) -> bool {
@@ -43,15 +43,13 @@ unsafe impl GlobalAlloc for Heap {
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         match is_small(layout.size()) {
-            true => unsafe {
-                libmimalloc_sys::mi_zalloc_aligned(layout.size(), layout.align()).cast()
-            },
+            true => unsafe { mi_zalloc_aligned(layout.size(), layout.align()).cast() },
             false => unsafe { System.alloc_zeroed(layout) },
         }
     }
 
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
-        match is_small(layout.size()) && unsafe { mi_is_in_heap_region(old.cast()) } {
+        match is_small(layout.size()) && unsafe { mi_any_heap_contains(old.cast()) } {
             true => unsafe { mi_free(old.cast()) },
             false => unsafe { System.dealloc(old, layout) },
         }

@@ -1,7 +1,7 @@
 //! Starts the runtime within the threads that the process may have, as in a full container.
 
 use std::sync::RwLock;
-use std::thread::{Builder as ThreadBuilder, scope};
+use std::thread::{Builder as ThreadBuilder, available_parallelism, scope};
 
 use anyhow::{Result, bail};
 use countdown_model::Refusal;
@@ -9,14 +9,21 @@ use tokio::runtime::{Builder, Runtime};
 
 /// Beside the workers, a command needs threads for its output, its progress and the disk.
 const SPARE_THREADS: usize = 4;
+/// One capability's reads keep no more busy. Further workers only wake each other.
+const READERS_WORKERS: usize = 8;
 
 /// A worker for each core, or just one if that would leave too few threads for the rest.
-pub fn runtime() -> Result<Runtime> {
+pub fn runtime(is_one_reader: bool) -> Result<Runtime> {
     if !can_start(SPARE_THREADS + 1) {
         let why = "this process may start too few threads; raise `ulimit -u`, or its container's limit on processes";
         bail!(Refusal::LocalFault(why.into()));
     }
-    if let Some(runtime) = Runtime::new().ok().filter(|_| can_start(SPARE_THREADS)) {
+    let mut builder = Builder::new_multi_thread();
+    let has_many_cores = available_parallelism().is_ok_and(|it| it.get() > READERS_WORKERS);
+    if is_one_reader && has_many_cores && std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+        builder.worker_threads(READERS_WORKERS);
+    }
+    if let Some(runtime) = builder.enable_all().build().ok().filter(|_| can_start(SPARE_THREADS)) {
         return Ok(runtime);
     }
     Ok(Builder::new_multi_thread().worker_threads(1).enable_all().build()?)

@@ -332,6 +332,11 @@ impl Command {
         )
     }
 
+    /// Whether it reads blocks under a single capability.
+    pub fn is_one_reader(&self) -> bool {
+        self.reads_blocks() && !matches!(self, Self::Portal(_))
+    }
+
     /// Whether it starts a command of the user's, which must get the caller's descriptors and limits.
     pub fn runs_users_command(&self) -> bool {
         matches!(self, Self::Run(_))

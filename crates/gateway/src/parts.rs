@@ -75,9 +75,10 @@ impl PartsRecord {
     /// It reads the disk only if a file has changed, or the kernel cannot tell that from memory.
     pub(crate) async fn history(&self, share: ShareId, path: &SharePath, need: Need) -> History {
         let keys @ [own, _] = keys(share, path);
+        // Before the stamps, as a row leaves here only once it has changed them.
+        let is_unwritten = self.unwritten.lock().contains_key(&own);
         let stamp = |key| known_stamp(&file_for(self.folder.as_ref()?, key));
         let stamps = stamp(keys[0]).zip(stamp(keys[1])).map(Stamps::from);
-        let is_unwritten = self.unwritten.lock().contains_key(&own);
         if let Some((then, rows)) = self.known.lock().get(&own)
             && Some(*then) == stamps
             && !is_unwritten

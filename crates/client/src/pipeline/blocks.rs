@@ -216,7 +216,7 @@ impl BlockReader {
         range: &Range<u64>,
     ) -> Result<FileEntry, Refusal> {
         let key = self.key(path, None, range.start / BLOCK_BYTES);
-        let is_short = !parts::is_stream(1, 0, range.end.saturating_sub(range.start));
+        let is_short = !parts::is_stream(0, 0, range.end.saturating_sub(range.start));
         let range = range.start..range.end.min((key.1 + 1).saturating_mul(BLOCK_BYTES));
         let whole = {
             let store = &mut *self.0.store.lock();

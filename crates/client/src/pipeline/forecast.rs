@@ -85,8 +85,8 @@ pub(super) struct Run {
     length: u64,
     /// All that was asked for in them.
     bytes: u64,
-    /// The calls or requests that asked for it.
-    reads: u64,
+    /// The [`parts::evidence`] of the calls or requests that asked for it.
+    evidence: u64,
     /// Where the latest piece ended, and where its call or request does.
     end: u64,
     wanted_end: u64,
@@ -149,9 +149,11 @@ impl Forecast {
         }
         let is_a_step = run.touch(&read.range, self.steps + 1);
         let length = read.wanted_end - read.range.start;
-        run.reads += u64::from(run.wanted_end != read.wanted_end);
-        run.wanted_end = read.wanted_end;
-        run.is_stream |= parts::is_stream(run.reads, run.bytes + length, length);
+        if run.wanted_end != read.wanted_end {
+            run.evidence += parts::evidence(length, limits.depth);
+            run.wanted_end = read.wanted_end;
+        }
+        run.is_stream |= parts::is_stream(run.evidence, run.bytes + length, length);
         self.steps += u64::from(is_a_step);
         let newly_read = run.bytes + 1..=run.bytes + read.range.end - read.range.start;
         run.bytes = *newly_read.end();

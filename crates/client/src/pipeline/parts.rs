@@ -12,22 +12,33 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::BLOCK_BYTES;
+use crate::{BLOCK_BYTES, Depth};
 
 /// More than a header, and more than the kernel's reads of a stream are out of order.
 pub(crate) const LONG_BYTES: u64 = 256 << 10;
-/// With its own read-ahead, the kernel makes up to three reads of a program's one.
-const READS_OF_A_STREAM: u64 = 4;
+/// Most kernels hand a mount any longer read in pieces of this size.
+const PIECE_BYTES: u64 = 128 << 10;
+/// With its own read-ahead, the kernel makes up to three reads of a program's one, or eleven pieces.
+const STREAM_EVIDENCE: u64 = 4 * READ_EVIDENCE;
+const READ_EVIDENCE: u64 = 3;
+/// The [`Depth`] of a link whose round trip takes longer than two blocks.
+const FAR_BYTES: u64 = 10 << 20;
 /// With this many parts before the whole, tiles of 16 KiB never take 5 times their bytes.
 const MAX_PARTS: usize = 16;
 /// A read that goes on from this many parts in a row is sequential.
 const PARTS_IN_A_ROW: usize = 2;
 const ALIGNMENT: u64 = 4 << 10;
 
-/// Whether a reader is a stream, if it has made `reads` in a row for `bytes` in all, and the latest
-/// wants `length`.
-pub(crate) fn is_stream(reads: u64, bytes: u64, length: u64) -> bool {
-    length > BLOCK_BYTES + ALIGNMENT || (reads >= READS_OF_A_STREAM && bytes >= LONG_BYTES)
+/// How much a read of `length` says for a stream. A piece says little, but over a long link the round
+/// trips to find out would cost more than the blocks.
+pub(crate) fn evidence(length: u64, depth: Depth) -> u64 {
+    if length == PIECE_BYTES && depth.bytes < FAR_BYTES { 1 } else { READ_EVIDENCE }
+}
+
+/// Whether a reader is a stream, if its reads in a row have this [`evidence`] and so many `bytes` in
+/// all, and the latest wants `length`.
+pub(crate) fn is_stream(evidence: u64, bytes: u64, length: u64) -> bool {
+    length > BLOCK_BYTES + ALIGNMENT || (evidence >= STREAM_EVIDENCE && bytes >= LONG_BYTES)
 }
 
 /// The parts of one block that were fetched, by their offsets in the file.
@@ -56,7 +67,8 @@ impl Parts {
     pub fn call_for_the_whole(&self, offset: u64) -> bool {
         let before = |offset: &u64| {
             let reaches = |(start, bytes): &&(u64, Bytes)| {
-                (start + 1..=start + bytes.len() as u64).contains(offset)
+                let length = bytes.len() as u64;
+                length != PIECE_BYTES && (start + 1..=start + length).contains(offset)
             };
             self.0.iter().find(reaches).map(|(start, _)| *start)
         };

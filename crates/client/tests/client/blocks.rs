@@ -186,3 +186,17 @@ async fn reads_that_do_not_go_on_from_each_other_fetch_only_their_own_ranges() {
     spent_in_the_end(&world).await;
     assert_eq!(bytes_asked_for(&world), wanted);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_read_in_the_kernels_pieces_fetches_no_block_but_a_stream_of_them_does() {
+    const PIECE: u64 = 128 << 10;
+    for (pieces, units) in [(3, 1 + 3), (11, 1 + 12), (60, 1 + 12 + 7)] {
+        let world = World::new(1, &[("f", 12 * MIB)]);
+        let file = counted_reader(&world, 64, 100_000).await.open(&path("f")).await.unwrap();
+        for piece in 0..pieces {
+            file.read(4 * MIB + TILE + piece * PIECE, PIECE).await.unwrap();
+        }
+        assert_eq!(spent_in_the_end(&world).await, units, "{pieces} pieces");
+        assert!(pieces > 11 || bytes_asked_for(&world) == MIB + pieces * PIECE);
+    }
+}
