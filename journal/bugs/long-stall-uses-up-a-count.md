@@ -1,6 +1,6 @@
 # A long stall of a gateway's home can use up a count
 
-Area: gateway. State: open.
+Area: gateway. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,10 @@ In release 0.7 too: no. Its reads waited for as long as the disk did, and so did
 
 A stall of 0.8 s had the same effect, since a late answer to `statfs` was taken for a full disk. [That is fixed.](../testing-homes-that-stall.md)
 
-Not built: wait for the disk once the blocks that were dropped have used the count's margin. The read then does need the disk.
+## Fix
+
+Each block that is lost to a hung disk counts as a stake. Once none is left, a read that needs the disk waits for it, and only a revocation ends that wait. The stakes' log is on the same disk, so each process goes by its own.
 
 ## Test
 
-`scripts/known-bugs/assorted/long-stall-uses-up-a-count.py`.
+`one_pass_suffices_for_tiles_that_outgrow_the_memory_while_the_home_stalls` in `tests/cli/gateway.rs`.

@@ -24,4 +24,4 @@ The link to the grantors, the caches and the mount's dates all used the home on 
 
 ## Cost
 
-If the disk stalls for over 5 s, blocks and listings in its caches are [paid for again](long-stall-uses-up-a-count.md).
+If the disk stalls for over 5 s, blocks and listings in its caches are paid for again, [blocks only within a sixteenth of the count](long-stall-uses-up-a-count.md).

@@ -9,7 +9,8 @@ Rows  mount:N, gateway:N, python:N  typical reads at random places of 2 GiB, by 
       get, rsync, find  100,000 small files: a copy and `sync`, or `find -ls` on a cold mount
 
 The reader has a network namespace of its own, so its link counts the bytes on the wire. Builds take
-turns, and the device's cache is emptied before each run. FOLDER keeps the inputs, 3 GB. It needs root.
+turns, and the device's cache is emptied before each run. FOLDER keeps the inputs, 3 GB.
+It needs root and cc, and for their rows rsync and oiiotool.
 """
 
 import argparse

@@ -20,7 +20,7 @@ MAX_GATEWAYS = 32
 MAX_IDLE_CONNECTIONS = 16
 # Replies that open files have begun and are not reading. Many programs may have 1,024 descriptors.
 MAX_PARKED = 256
-# Those of all gateways, oldest first. Whoever takes a connection out owns it, so this needs no lock.
+# Those of all gateways, oldest first. Whoever takes a connection out owns it, so it needs no lock.
 _PARKED: "OrderedDict[Reply, Connection]" = OrderedDict()
 
 

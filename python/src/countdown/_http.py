@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 # The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
 SILENCE_SECONDS = 120
-# The headers and most short bodies. Each call of the kernel lets another thread have the interpreter.
+# The headers and most short bodies, as each system call hands the interpreter to another thread.
 FIRST_BYTES = 96 << 10
 # Any other OSError, such as having no descriptor left, is a fault of this machine.
 BROKEN = ConnectionError

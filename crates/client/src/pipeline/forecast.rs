@@ -87,7 +87,7 @@ pub(super) struct Run {
     bytes: u64,
     /// The [`parts::evidence`] of the calls or requests that asked for it.
     evidence: u64,
-    /// Where the latest piece ended, and where its call or request does.
+    /// Where the latest piece ended, and where the furthest call or request does.
     end: u64,
     wanted_end: u64,
     /// See [`parts::is_stream`].
@@ -149,7 +149,7 @@ impl Forecast {
         }
         let is_a_step = run.touch(&read.range, self.steps + 1);
         let length = read.wanted_end - read.range.start;
-        if run.wanted_end != read.wanted_end {
+        if read.wanted_end > run.wanted_end {
             run.evidence += parts::evidence(length, limits.depth);
             run.wanted_end = read.wanted_end;
         }

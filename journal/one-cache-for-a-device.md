@@ -1,0 +1,71 @@
+# One cache for a device
+
+## The problem
+
+A render node runs up to 32 jobs on the same shots, each under its own capability. At fd4c3a65, 32 jobs that read the same 240 MiB put 32 times that on the wire, and held 7.6 GiB between them.
+
+A shared cache is easy, and would end the counting: a revoked job could read what its neighbour has fetched. So the safety came first.
+
+## What is paid, and by whom
+
+Each reader pays one unit at a peer for each block, under its own capability, exactly as before. If the device has the block, the reader asks for **one byte** of it. The peer cannot tell that from any other read, so the wire, the budget and the log of reads are unchanged.
+
+The proof of that byte has the hashes of the block's two halves. They do two jobs.
+
+- **They are the key.** The block is stored under AES-128 in counter mode, with a key derived from them. No listing shows them, and nor does the proof of another block, which stops one level higher.
+- **They are the check.** The reader copies the file out, decrypts it, hashes it and compares the halves. The proof has tied those to its capability's root.
+
+| Option | Why not, or why |
+|---|---|
+| A new request that pays and sends no bytes | It saves 1 KiB in a MiB, and touches the wire, the peer, both kinds of mirror and the scheduler. The reader needs a proof anyway |
+| Plain files that the tools promise not to serve unpaid | A job runs as the same user, and could open them. To hide the folder takes namespaces for every job, and a killed node would keep a revoked job's plates |
+| A local service that holds the blocks and checks each job | Not built. It needs a start, an end, an upgrade and a socket in every container, and each hit is copied twice. Its one advantage is that it can keep a job out, which the encryption does |
+| **Encrypted files, whose keys come from the peer** | Kept |
+
+## What is forgotten
+
+Keys and hashes are only in the memory of the processes that have paid. A revocation drops them with the rest of that reader's cache, and so does a kill or a power cut. What stays on the disk is ciphertext that nobody on the device can open without a new unit.
+
+The goal was to purge such bytes within ten minutes. **The files are not deleted by then**, since that would take a process that outlives the jobs, and a promise that rests on a clock. They go when they are the oldest.
+
+Two things are not hidden. Someone who knows a file already can tell that the device has read it. And a program that uses the device's key by itself can read two bytes across the end of a block, and so open two cached blocks for one unit. Such a program is the holder, and could have kept the plain bytes when they came.
+
+## What a bad cache can do
+
+| The cache | Costs |
+|---|---|
+| Is torn by a power cut, rotten, cut short, or has another block under the name | Time. A checksum and a tag are checked before the unit is spent. The hash could not do that, as it comes with the unit |
+| Has another version's bytes | Time. One tag names the file's hash. Another names the version, for a first block, whose file is not known yet |
+| Is forged, with a fitting checksum | One more unit for each block that was in flight. The process then stops looking there. No wrong byte is delivered |
+| Is slow | Nothing. Blocks are written in the background, and skipped if too many wait |
+| Hangs | 2 s once, and then it is passed by |
+| Loses a block that a reader has paid for | Nothing, as the reader has the file open |
+| Has a neighbour that was stopped in the middle of a fetch | 2 s for those blocks |
+
+## The layout
+
+| Option | Why not, or why |
+|---|---|
+| One file of slots, found by hash | It is bounded by construction. But a neighbour's stream would overwrite a texture that a job has paid for, and `--passes` would run out. To pin slots takes thousands of locks on one inode, which Linux keeps in a list |
+| A file for each block, pinned by a hard link in a folder for each process | A killed process leaves its links, and Python ends every gateway with SIGKILL |
+| **A file for each block, pinned by keeping it open** | Kept. It also replaces the spill's slots and hashes. The price is a descriptor for each block, so a hard limit of 4,096 allows 2 GiB of partly read blocks |
+
+Jobs that start together all miss together. The first takes a lock on one byte of a file, which ends with its process, and the others poll. A lock that waits could not be given up if its holder is stopped.
+
+Each writer appends to that same file, and whoever finds that an eighth of the room was added deletes the oldest down to seven eighths. So the bound needs no lock and no index. The smallest `--disk-cache` among the processes wins at its own sweeps.
+
+A block that was read to the end and is on the disk leaves the memory at once. If it is read again it comes back, for no unit.
+
+## Figures
+
+32 jobs that hash the same 240 MiB, three runs on 32 idle cores: 1.35 to 1.42 s, 1.05 times the bytes on the wire, and 761 to 778 MiB between them.
+
+## What is left
+
+- Parts of blocks are not shared, nor blocks under 32 KiB. Jobs that read a few tiles of each block, with an ample count, still fetch those each for itself.
+- `cat`, `get` and the library's plain reads do not use the cache.
+- The first block of a file that was not listed is fetched again in each new version.
+- On a link so slow that a block waits over 2 s, jobs stop waiting for each other, and fetch as they did before.
+- Forked Python workers share the bytes, but each still pays for a block.
+- Listings are still kept for each capability. A page depends on the capability's paths, so only equal grants could share one.
+- Nobody but its author has tried to get a wrong or unpaid byte out of it, and no real power cut was tried.

@@ -1,0 +1,50 @@
+# Reads that go on
+
+## The problem
+
+At fd4c3a65 the peer was within twice its floor, and the tools were not. A scattered typical read averages 36 kB. It took 189 kB through the mount, 69 through the gateway and 151 through Python. Each tool had its own way to take a read for the start of a stream:
+
+| Tool | Took for a stream |
+|---|---|
+| The mount | Any read in the same or the next block as any of the last 4,096 |
+| All three | Any read of 256 KiB, and any range that crossed the end of a block |
+| Python | Every read, as it asked for its whole buffer, and then for the rest of the block |
+
+## The rule
+
+A read goes on from another only if it starts within 256 KiB of that one's end. It fetches its own range, in two parts at once if it crosses a block's end. Whole blocks are for a file's start, a read that goes on from a whole block or from two parts, a request of over 1 MiB, and four reads in a row. It is in `pipeline/parts.rs`.
+
+Parts still come out of [the sixteenth](scattered-reads.md), so a count from `--passes` is as safe as it was. A stream that starts after a seek now spends up to three units more on parts, or eleven if it reads 128 KiB at a time on a LAN.
+
+## The kernel makes several reads of one
+
+This took three tries, as kernels differ. Figures are bytes sent for each wanted one, through the mount, by one thread.
+
+| A stream is | Linux 7.3 | The benchmark machine's kernel |
+|---|---|---|
+| As at fd4c3a65 | 5.1 to 5.2 | |
+| 1.25 MiB in a row | 2.0 | |
+| Four reads in a row | | 3.1 |
+| Four reads, where a piece of exactly 128 KiB counts a third | 2.1 | |
+
+We first assumed that every read comes in pieces of 128 KiB. A trace showed that Linux 7.3 sends up to 1 MiB at once, and then reads two more MiB ahead of it. We then counted reads in place of bytes, and the other machine's figure suggests that its kernel does send pieces.
+
+**The kernel alone asks for 1.5 times what the program wants**: 53.8 kB for each read, by `strace` of the mount. So the target of 1.2 is out of a mount's reach with these reads. Direct I/O would give exact ranges, and lose the page cache and `mmap`. It was not tried.
+
+## Then the threads
+
+With the bytes gone, 16 readers slept 10.6 times for each read in the gateway. With a heap for each thread they slept 1.5 times. All threads had [one heap](one-allowance-for-a-device.md), so that a block that one frees serves another, and they queued for its lock.
+
+| Reads a second, 16 threads, single runs on 32 idle cores | Mount | Gateway |
+|---|---|---|
+| One heap, a worker for each of 22 cores | 7,023 | 6,849 |
+| Allocations under 8 KiB from mimalloc | 9,231 | 8,665 |
+| And 8 workers, which was kept | 10,217 | 10,832 |
+| And 4 | 10,970 | 10,809 |
+| And 2 | 8,134 | 8,771 |
+
+mimalloc costs each job 3.5 MiB, so servers stay without it. A heap for each thread was rejected, as the process then takes up to three times its cache.
+
+The gateway read its record of parts on another thread for every request. It now keeps the rows, and asks the kernel from memory whether the two files have changed. A trial of that alone saved 22 to 31% with one caller.
+
+Python polled before each call of its socket, and each call hands the interpreter to another thread. The kernel keeps the time limit now.
