@@ -258,8 +258,9 @@ BUGS = {
     "deliver unverified bytes": [
         (
             "content/src/verify.rs",
-            "blocks.check(&mut reader)?;",
-            "blocks.check(&mut reader).or_else(|bad| if BUG { Ok(()) } else { Err(bad) })?;",
+            "blocks.check_visiting(&mut reader, visit)?;",
+            "blocks.check_visiting(&mut reader, visit)"
+            ".or_else(|it| BUG.then_some(()).ok_or(it))?;",
         )
     ],
     "spend a reserve unchecked": [
