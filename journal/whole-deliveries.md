@@ -27,7 +27,7 @@ None of the other options was built, so these rest on reading.
 | Whether a killed commit went through | The request is revoked, and the newest version is asked for the paths that it would have changed. A file that has its name is proof too | The request's remembered result, which the ledger may have forgotten |
 | When a name is paid for | When its file is staged, so that the file is the receipt | At the commit. A repeat would pay again for each name |
 | A folder's date | The version gets a new date, which is then set on disk | Putting the old date back. A program that polls the folder's date would miss the files |
-| A message in a shared version | A delivery with a message has a version to itself | Each delivery's paths in the ledger, which a farm would fill |
+| A message in a shared version | A delivery with a message has a version to itself. [Since narrowed](submitting.md#200-artists-at-once) | Each delivery's paths in the ledger, which a farm would fill |
 | A cloud or FUSE disk | A trial of the very calls, at `receive` and at each disk's first file | A list of file system types. exFAT and sshfs are FUSE too, and work |
 
 `rclone mount` is refused in all four cache modes: without a cache it cannot resume a file, and with one it answers a hard link with an I/O error. Release 0.7 accepted it at `receive`, and with a write cache then failed every `put` with "uncategorized error".

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::{Library, ManifestCopy};
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
@@ -83,9 +84,9 @@ pub async fn offer(
     mirrors.sort_by_key(|it| (it.endpoint.is_none(), it.versions_behind));
     let mut sources = sole_sources(&mirrors, share);
     sources.remove(&myself.name);
-    let (client, list) = (client.clone(), WithdrawnList::of(home, &share.name, &share.creator));
+    let list = WithdrawnList::of(home, &share.name, &share.creator);
     let running = Running::default();
-    let (seen, to) = ((running.clone(), silent.cloned()), (client, library, list));
+    let (seen, to) = ((running.clone(), silent.cloned()), (client.clone(), library, list));
     let mut open = BTreeSet::from_iter(mirrors.iter().map(|it| it.peer.clone()));
     let mut offers = stream::iter(mirrors)
         .map(move |mirror| offer_to(to.clone(), seen.clone(), mirror, root))
@@ -144,7 +145,9 @@ pub async fn offer(
     let Some((peer, why)) = gravest.filter(|_| share.unconfirmed.is_none()) else {
         return Ok(OtherOffers::default());
     };
-    if why == Refusal::NoPeer && myself.address.is_some() {
+    // The group does not know of a `serve` that was killed.
+    let own = myself.ways.map(|address| Endpoint { device: myself.id, address });
+    if why == Refusal::NoPeer && dial(client, own.as_ref()).await.is_ok() {
         return Ok(OtherOffers { task: None, unanswered: Some(peer) });
     }
     let why = if why == Refusal::NoPeer {

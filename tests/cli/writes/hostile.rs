@@ -306,3 +306,38 @@ async fn only_an_owner_is_told_which_files_a_writer_has_delivered() {
     cluster.admin().ok("owners reel --add agent-1");
     assert!(is_answered().await);
 }
+
+#[tokio::test]
+async fn a_move_takes_only_a_file_that_the_writer_may_delete_and_leaves_it_one_name() {
+    let cluster = receiving(0);
+    for path in ["out/mine", "secret"] {
+        write(cluster.path("reel").join(path), "bytes");
+    }
+    let before = cluster.admin().json("share reel --name reel")["version"].take();
+    let content = Content { size: 5, hash: Hash(blake3::hash(b"bytes").into()), executable: false };
+    let moving = |from: &str, to: &str| {
+        let (from, path) = (from.parse().unwrap(), to.parse().unwrap());
+        ToReceiver::Move { id: 1, from, path, content, replace: Replace::Nothing }
+    };
+    let not_moved = Some(FromReceiver::NotMoved { id: 1 });
+
+    let creates = grant(&cluster, "9 --path out");
+    let mut peer = writer(&cluster, &creates).await;
+    assert_eq!(ask(&mut peer, moving("out/mine", "out/copy"), b"").await, not_moved);
+    drop(peer);
+    assert_eq!(served(&cluster, &creates), 1, "a guess at a hash costs a unit");
+
+    let mut peer = writer(&cluster, &grant(&cluster, "99 --path out --overwrite")).await;
+    for (from, to) in [("secret", "out/copy"), ("out/mine", "elsewhere")] {
+        assert_eq!(outcome(ask(&mut peer, moving(from, to), b"").await), Some(Outcome::Denied));
+    }
+    assert_eq!(ask(&mut peer, moving("out/absent", "out/copy"), b"").await, not_moved);
+    for to in ["out/one", "out/two"] {
+        assert_eq!(ask(&mut peer, moving("out/mine", to), b"").await, DONE);
+    }
+    assert_eq!(outcome(commit(&mut peer, 3).await), Some(Outcome::BadInput));
+    assert_eq!(ask(&mut peer, moving("out/mine", "out/one"), b"").await, DONE);
+    assert_eq!(ask(&mut peer, file("out/mine", b"bytes"), b"bytes").await, DONE);
+    assert_eq!(outcome(commit(&mut peer, 2).await), Some(Outcome::BadInput));
+    assert_eq!(cluster.admin().json("share reel --name reel")["version"], before);
+}
