@@ -29,3 +29,18 @@ What is left:
 - On-demand mirrors keep no manifest. They may hold an unchanged file's pieces, but can serve them in the new version only with a proof from a full copy.
 - If every mirror that took the offer is lost before another has copied from it, [only the publisher has the manifest](bugs/r13-offer-lost-with-its-mirror.md).
 - A version that is offered and never published stays on that mirror until the next `prune`. It holds no file of its own.
+
+## A mirror that is cut off
+
+With the only mirror cut off, `share` exited with 6, a watch published nothing, and each `put` waited out the dial.
+
+`share` now publishes if no mirror *answers* and the device itself serves, and says what that risks. It dials its own peer to find out, since the group takes a killed `serve` for a running one. A mirror that answers and refuses still stops it, as that will not pass by itself. The price is the case that this entry began with: a laptop that publishes while the mirror is off, and then closes, leaves nothing readable until it is back.
+
+| A receiver | Verdict |
+|---|---|
+| Never waits for the offer | Readers would reach a healthy mirror before the manifest, and all turn to the receiver |
+| Waits 100 ms for a dial | A far mirror, or a busy machine, would miss its offers |
+| Probes its mirrors all the time | One more timer, to save one second once |
+| **Waits a second for a dial, and remembers who was silent** | Taken. A silent mirror is still offered each version, behind the writer's back, and counts again once it answers |
+
+CUTOFF

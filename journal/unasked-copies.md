@@ -27,3 +27,18 @@ A device with room still makes its second copy. One without counts as no whole c
 The first build adopted for good. An existing test caught that: `mirror verify` then passed for a granted version that the folder's next update would destroy, even once there was room. The second adopted only while the newest version did not fit. But a device cannot know whether a folder stays, however short its disk is.
 
 The first build also kept a quarter of a small disk free. The same test showed that this refuses a file of three bytes with 2 MiB to spare.
+
+## No show is copied unasked
+
+With room, a second owner's edit of 27 bytes still copied a show of 100 MiB into the server's home, and then into the laptop's. Now each home has 1 MiB.
+
+| Option | Verdict |
+|---|---|
+| It copies nothing | As above. The laptop's edit would also go off with the laptop |
+| A second owner's `share` goes through the receiver | `submit` does that, when the owner says so. A share need not have a receiver |
+| Only what it has nowhere | Right for the server. The laptop has one file, and would fetch the show |
+| **The same, if that is at most half of the version. Up to 64 MiB, everything** | Taken |
+
+The 64 MiB is a judgment, not a measurement. It keeps two owners of a small share each other's mirror, at a cost that nobody notices. The files of a `--path --wait` are asked for, and keep the earlier rule.
+
+Above that size, a former publisher no longer counts as a whole copy, and no longer stores the version that it serves from its folder. So saving over a file there breaks a pinned grant, as it does for a share with one owner. `mirror list` says so, and `mirror add` or `mirror adopt` mends it.
