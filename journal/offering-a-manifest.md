@@ -43,4 +43,4 @@ With the only mirror cut off, `share` exited with 6, a watch published nothing, 
 | Probes its mirrors all the time | One more timer, to save one second once |
 | **Waits a second for a dial, and remembers who was silent** | Taken. A silent mirror is still offered each version, behind the writer's back, and counts again once it answers |
 
-CUTOFF
+With the mirror frozen, four puts took 1,059, 64, 44 and 47 ms, against 77 to 88 before the freeze.

@@ -17,7 +17,7 @@ The copy's record has hashes of paths and no times. It can say that a file is as
 
 A stamp covers the inode, the size and both times. The status time alone, which `get --watch` goes by, would miss two folders of frames that swap names, as one `get` can name both frames in one tick. A file that was written in the last 2 s gets no stamp, which is git's rule for a second write in the same tick. FAT, exFAT and FUSE get no trust at all.
 
-FIGURES
+On a busy machine, with a development build, one changed file in a copy of 10,000 took 132 ms, of which comparing took 53. `put --replace` took 272 ms with files of only 16 KiB.
 
 ## A rename
 
@@ -49,4 +49,4 @@ The record also never forgot a file that both sides had lost. So after "Ben has 
 
 [A delivery with a message had a version to itself](whole-deliveries.md), and every artist writes one. The group keeps each delivery's common folder, so a message is unambiguous as long as no other delivery of its version lies in or above that folder. That is now the rule.
 
-ARTISTS
+Before, 200 artists with messages took 19.9 s, against 0.56 s with none. After, they took 1.47 s, against 1.32. Each is one run on a busy machine.

@@ -313,7 +313,7 @@ async fn a_move_takes_only_a_file_that_the_writer_may_delete_and_leaves_it_one_n
     for path in ["out/mine", "secret"] {
         write(cluster.path("reel").join(path), "bytes");
     }
-    let before = cluster.admin().json("share reel --name reel")["version"].take();
+    cluster.admin().ok("share reel --name reel");
     let content = Content { size: 5, hash: Hash(blake3::hash(b"bytes").into()), executable: false };
     let moving = |from: &str, to: &str| {
         let (from, path) = (from.parse().unwrap(), to.parse().unwrap());
@@ -339,5 +339,6 @@ async fn a_move_takes_only_a_file_that_the_writer_may_delete_and_leaves_it_one_n
     assert_eq!(ask(&mut peer, moving("out/mine", "out/one"), b"").await, DONE);
     assert_eq!(ask(&mut peer, file("out/mine", b"bytes"), b"bytes").await, DONE);
     assert_eq!(outcome(commit(&mut peer, 2).await), Some(Outcome::BadInput));
-    assert_eq!(cluster.admin().json("share reel --name reel")["version"], before);
+    cluster.admin().ok("share reel --name reel");
+    assert_eq!(cluster.admin().ok("ls reel out"), "mine");
 }
