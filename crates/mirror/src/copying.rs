@@ -1,7 +1,7 @@
 //! Copies, replaces and hashes files in a store.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Seek};
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::panic::resume_unwind;
@@ -13,6 +13,7 @@ use countdown_content::{FileEntry, OBJECTS};
 use countdown_host::deep::{self, at};
 use countdown_host::durable;
 use countdown_model::Hash;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
@@ -21,6 +22,8 @@ pub(crate) const DRAFT: &str = ".countdown-draft";
 const COPY_BYTES: u64 = 1 << 20;
 /// Copies are synced one by one, and a disk joins the syncs of this many threads.
 const COPIES_AT_ONCE: usize = 32;
+/// As for a download. Whoever else syncs on that disk, such as a grantor, waits behind all of these.
+const MAX_UNSYNCED_BYTES: u64 = 8 << 20;
 
 /// A file that should be made, and the one that has its bytes.
 pub(crate) struct Wanted {
@@ -29,18 +32,85 @@ pub(crate) struct Wanted {
     pub entry: FileEntry,
 }
 
-/// Each copy is synced under a draft's name in `folder` before it gets its own.
+/// The bytes that the threads of one copy may still write before they sync.
+struct Budget {
+    free: Mutex<u64>,
+    freed: Condvar,
+}
+
+/// What one thread has written to a file since it last synced it.
+struct Unsynced<'a> {
+    budget: &'a Budget,
+    bytes: u64,
+}
+
+/// Makes each file from the first of its sources whose copy hashes rightly, and returns the entries of
+/// those that it made. Each is synced under a draft's name in `folder` before it gets its own.
 pub(crate) fn copy_all(
     folder: &Path,
-    files: &[Wanted],
-    progress: &(dyn Fn(u64) + Sync),
-) -> io::Result<()> {
-    in_parts(folder, files, |draft, part| {
-        part.iter().try_for_each(|file| {
-            let make = |to: &Path| copy(file, to, progress)?.sync_all();
-            put(draft, &file.place, make)
-        })
-    })
+    files: &[Vec<Wanted>],
+    after_step: &(dyn Fn(u64) -> ControlFlow<()> + Sync),
+) -> Vec<FileEntry> {
+    let budget = &Budget { free: Mutex::new(MAX_UNSYNCED_BYTES), freed: Condvar::new() };
+    let goes_on = |bytes| match after_step(bytes) {
+        ControlFlow::Continue(()) => Ok(()),
+        ControlFlow::Break(()) => Err(io::Error::from(ErrorKind::Interrupted)),
+    };
+    let make = |file: &Wanted, draft: &Path| {
+        let mut unsynced = Unsynced { budget, bytes: 0 };
+        let mut copy = copy(file, draft, |to, bytes| {
+            goes_on(bytes).and_then(|()| unsynced.make_room(to, bytes))
+        })?;
+        copy.sync_all()?;
+        drop(unsynced);
+        // The sync has succeeded, so the page cache has what the disk has.
+        copy.rewind()?;
+        let is_sound = hash_from_here(&copy, after_step)? == file.entry.hash;
+        if is_sound { Ok(()) } else { Err(ErrorKind::InvalidData.into()) }
+    };
+    let made = Mutex::new(Vec::new());
+    let _ = in_parts(folder, files, |draft, part| {
+        for sources in part {
+            for file in sources {
+                match put(draft, &file.place, |draft| make(file, draft)) {
+                    Ok(()) => made.lock().push(file.entry),
+                    Err(error) if ends_all_copies(&error) => return Err(error),
+                    Err(_) => continue,
+                }
+                break;
+            }
+        }
+        Ok(())
+    });
+    made.into_inner()
+}
+
+fn ends_all_copies(error: &io::Error) -> bool {
+    use ErrorKind::{Interrupted, QuotaExceeded, StorageFull};
+    matches!(error.kind(), Interrupted | QuotaExceeded | StorageFull)
+}
+
+impl Unsynced<'_> {
+    /// Returns once `bytes` more may be written to `file`. It never waits while it holds any.
+    fn make_room(&mut self, file: &File, bytes: u64) -> io::Result<()> {
+        let mut free = self.budget.free.lock();
+        if self.bytes > 0 && *free < bytes {
+            MutexGuard::unlocked(&mut free, || file.sync_data())?;
+            *free += std::mem::take(&mut self.bytes);
+            self.budget.freed.notify_all();
+        }
+        self.budget.freed.wait_while(&mut free, |free| *free < bytes);
+        *free -= bytes;
+        self.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Unsynced<'_> {
+    fn drop(&mut self) {
+        *self.budget.free.lock() += self.bytes;
+        self.budget.freed.notify_all();
+    }
 }
 
 /// Gives each of some threads a part of `files`, and the name of a draft in `folder`.
@@ -69,7 +139,11 @@ pub(crate) fn copy_if_sound(
 ) -> io::Result<bool> {
     let Wanted { place, entry, .. } = file;
     remove(draft)?;
-    let made = copy(file, draft, progress).and_then(|copy| {
+    let count = |_: &File, bytes| {
+        progress(bytes);
+        Ok(())
+    };
+    let made = copy(file, draft, count).and_then(|copy| {
         let found = FileEntry::of_file(&copy, copy.metadata()?.len())?;
         let is_sound = found.content() == entry.content();
         if is_sound {
@@ -142,15 +216,17 @@ pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
     found.is_file() && found.len() == entry.size && has_attributes(found, entry.attributes)
 }
 
-/// Where the file system can, the copy shares its blocks with the source.
+/// Where the file system can, the copy shares its blocks with the source. `before_write` is given
+/// the copy and the length of each piece, and last 1 for the file itself.
 fn copy(
     Wanted { source, entry, .. }: &Wanted,
     to: &Path,
-    progress: impl Fn(u64),
+    mut before_write: impl FnMut(&File, u64) -> io::Result<()>,
 ) -> io::Result<File> {
     let (source, mut to) = (deep::open(source)?, File::create_new(to)?);
     for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
         let length = (entry.size - offset).min(COPY_BYTES);
+        before_write(&to, length)?;
         if entry.attributes.holes == 0 {
             io::copy(&mut (&source).take(length), &mut to)?;
         } else {
@@ -159,9 +235,8 @@ fn copy(
             to.set_len(offset + length)?;
             write_sparsely(&to, &bytes, offset)?;
         }
-        progress(length);
     }
-    progress(1);
+    before_write(&to, 1)?;
     set_attributes(&to, entry.attributes).map(|()| to)
 }
 
@@ -189,11 +264,16 @@ pub(crate) fn hash_of(
     file: &Path,
     after_read: impl Fn(u64) -> ControlFlow<()>,
 ) -> io::Result<Hash> {
-    let (file, mut hasher) = (deep::open(file)?, blake3::Hasher::new());
+    let file = deep::open(file)?;
     durable::settle(&file)?;
+    hash_from_here(&file, after_read)
+}
+
+fn hash_from_here(file: &File, after_read: impl Fn(u64) -> ControlFlow<()>) -> io::Result<Hash> {
+    let mut hasher = blake3::Hasher::new();
     loop {
         let before = hasher.count();
-        let read = hasher.update_reader((&file).take(COPY_BYTES))?.count() - before;
+        let read = hasher.update_reader(file.take(COPY_BYTES))?.count() - before;
         if after_read(read).is_break() {
             return Err(ErrorKind::Interrupted.into());
         }

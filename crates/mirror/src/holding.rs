@@ -1,6 +1,6 @@
 //! What a device has of one share on its own disks. Nothing here asks another device.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -129,26 +129,37 @@ impl Holding<'_> {
     /// Copies into the store those of `lacking` that lie in folders which may be the user's, and so may
     /// be edited in place. What it fails to copy is fetched, which tells of a full disk too.
     pub fn copy_in(&self, lacking: &mut Files) -> Result<(), Refusal> {
-        let (doubtful, mut copies) = (self.own.doubtful().unwrap_or_default(), HashMap::new());
+        let (doubtful, mut listed) = (self.own.doubtful().unwrap_or_default(), HashSet::new());
+        let mut copies = HashMap::<Hash, Vec<Wanted>>::new();
         for &(ref path, entry) in &*lacking {
             let object = object_path(entry.hash);
             let served =
                 self.mirrored.place_of(entry).filter(|it| !it.0.ends_with(object.as_str()));
             let others = doubtful.iter().map(|folder| folder.join(path.as_str()));
-            let mut sources = served.map(|(place, _)| place).into_iter().chain(others);
-            if !copies.contains_key(&entry.hash)
-                && let Some(source) = sources.find(|it| self.has_bytes(it, entry))
-                && let Ok(place) = self.make_way(entry.hash)
-            {
-                copies.insert(entry.hash, Wanted { source, place, entry });
-            }
+            let sources = served.map(|(place, _)| place).into_iter().chain(others);
+            let fits = |it: &PathBuf| {
+                deep::look(it).is_ok_and(|it| it.is_file() && it.len() == entry.size)
+            };
+            let wanted =
+                |source| Some(Wanted { source, place: self.make_way(entry.hash).ok()?, entry });
+            let untried = sources.filter(|it| fits(it) && listed.insert((entry.hash, it.clone())));
+            untried
+                .filter_map(wanted)
+                .for_each(|it| copies.entry(entry.hash).or_default().push(it));
         }
         if copies.is_empty() {
             return Ok(());
         }
-        let copies = Vec::from_iter(copies.into_values());
-        copying::copy_all(&self.own.store, &copies, &|bytes| _ = (self.gain)(bytes)).ok();
-        self.take_in(lacking, Whence::Store)
+        // An attempt that was cut off may have made some.
+        self.take_in(lacking, Whence::Store)?;
+        let copies = Vec::from_iter(lacking.iter().filter_map(|it| copies.remove(&it.1.hash)));
+        let made = copying::copy_all(&self.own.store, &copies, self.gain);
+        let made = HashSet::<_>::from_iter(made.iter().map(|it| it.hash));
+        let mut new = lacking.extract_if(.., |it| made.contains(&it.1.hash)).collect();
+        let taken = self.take_in(&mut new, Whence::Downloaded);
+        lacking.append(&mut new);
+        lacking.sort_by(|one, other| one.0.cmp(&other.0));
+        taken
     }
 
     /// For each of the large `files` of the version `root`, this device's copy of that path in another.

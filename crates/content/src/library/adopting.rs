@@ -29,7 +29,7 @@ const MAX_SOUGHT: usize = 1_000;
 /// Where [`Mirrored::take_in`] looks.
 #[derive(Clone, Copy)]
 pub enum Whence<'a> {
-    /// At the objects that a download has just named. It has synced them, so they are hashed from the
+    /// At the objects that a download or a copy has just named. It has synced them, so they are hashed from the
     /// page cache.
     Downloaded,
     /// At the objects, whoever wrote them.
