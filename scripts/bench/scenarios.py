@@ -23,7 +23,10 @@ MAIN_JOB = [
     "speed/leader-killed",
     "speed/peer-killed",
 ]
-HEAD = "Scenario|Build|Reads/s|p50|p99|p99.9|Plain p99|Times plain|Late %|Slowest 1% wait for|Verdict"
+HEAD = (
+    "Scenario|Build|Reads/s|p50|p99|p99.9|Plain p99|Times plain|Late %|Lab late p99|"
+    "Slowest 1% wait for|Verdict"
+)
 
 
 def number(value: float | None, decimals: int = 2) -> str:
@@ -46,6 +49,7 @@ def cells(report: dict[str, Any]) -> list[str]:
         number(plain["p99"]) if plain else "",
         number(times["p99"]) if times else "",
         number(report["in_reach"]["late_or_refused_pct"], 3),
+        number(report["generator_late_ms"]["p99"]),
         slowest_stages(report) if "time" in report else "",
     ]
 
