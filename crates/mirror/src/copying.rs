@@ -282,3 +282,40 @@ fn hash_from_here(file: &File, after_read: impl Fn(u64) -> ControlFlow<()>) -> i
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_source_with_the_right_bytes_gets_its_copy_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |name: &str| folder.path().join(name);
+        // Together they are over the budget, and so is the first alone.
+        let sizes = [MAX_UNSYNCED_BYTES + 5, 3 * COPY_BYTES, 3 * COPY_BYTES + 1, 0, 7];
+        let files = sizes.map(|size| {
+            let bytes = vec![1; size as usize];
+            fs::write(at(&format!("good-{size}")), &bytes).unwrap();
+            fs::write(at(&format!("edited-{size}")), vec![2; size as usize]).unwrap();
+            let entry = FileEntry::new(size, Hash(blake3::hash(&bytes).into()));
+            let sources =
+                ["gone", "edited", "good"].into_iter().take(if size == 7 { 2 } else { 3 });
+            let place = at(&format!("store/{size}"));
+            let wanted = |name| Wanted {
+                source: at(&format!("{name}-{size}")),
+                place: place.clone(),
+                entry,
+            };
+            Vec::from_iter(sources.map(wanted))
+        });
+        fs::create_dir(at("store")).unwrap();
+        assert!(copy_all(&at("store"), &files, &|_| ControlFlow::Break(())).is_empty());
+        assert_eq!(fs::read_dir(at("store")).unwrap().count(), 0);
+
+        assert_eq!(copy_all(&at("store"), &files, &|_| ControlFlow::Continue(())).len(), 4);
+        assert_eq!(fs::read_dir(at("store")).unwrap().count(), 4);
+        for size in &sizes[..4] {
+            assert!(fs::read(at(&format!("store/{size}"))).unwrap() == vec![1; *size as usize]);
+        }
+    }
+}
