@@ -136,13 +136,20 @@ impl Cast {
     /// Returns once the serving device `name` has told the group that all its copies are whole.
     pub async fn await_copies(&self, admin: &Group, name: &str) -> Result<()> {
         let mirror = Client::new(self.link(name, &admin.roster()).led_by(admin.leader()));
-        let copied = eventually(|| async {
-            match mirror.appointments().await?.into_iter().find(|it| !it.is_complete()) {
-                Some(it) => Err(Refusal::Unavailable(format!("its report is {:?}", it.report))),
-                None => Ok(()),
-            }
-        });
-        copied.await.with_context(|| format!("{name} did not finish its copy"))
+        let began = Instant::now();
+        loop {
+            let appointments = patiently(|| mirror.appointments()).await?;
+            let Some(open) = appointments.iter().find(|it| !it.is_complete()) else {
+                return Ok(());
+            };
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "{name} did not finish its copy: {:?}",
+                open.report
+            );
+            // The report gives this step's time, which is then right to within 5%.
+            tokio::time::sleep(Duration::from_millis(20).max(began.elapsed() / 20)).await;
+        }
     }
 
     /// The command with which an invited device joins.
