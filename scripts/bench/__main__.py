@@ -14,6 +14,7 @@ SUITES = {
     "overload": "whether overload feeds itself, on mirrors that pay for each packet",
     "reading": "all the figures of docs/performance.md",
     "tools": "each way to read, beside nginx, rclone and rsync",
+    "node": "scattered reads, and many jobs on one render node",
     "readers": "what each way to read costs in bytes, units and processor time",
     "first-reads": "a small file at a new peer",
     "commands": "the commands and the library, on small and large inputs",
@@ -24,11 +25,11 @@ SUITES = {
     "nginx": "one nginx worker, under the load of `countdown-lab bench serve`",
 }
 # These import the Python package.
-NEED_THE_PACKAGE = {"commands", "first-reads", "tools"}
+NEED_THE_PACKAGE = {"commands", "first-reads", "node", "tools"}
 
 
 def command(suite: str) -> list[str]:
-    (program,) = (path for path in HERE.iterdir() if path.stem == suite)
+    (program,) = (path for path in [*HERE.iterdir(), HERE / "tools/node.py"] if path.stem == suite)
     if program.suffix == ".sh":
         return [str(program)]
     if suite in NEED_THE_PACKAGE:

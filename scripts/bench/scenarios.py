@@ -3,8 +3,8 @@
     python3 scripts/bench [--build DIR]... [--runs N] [--seed N] [SCENARIO]...
 
 A scenario is a file, or a name in scenarios/ such as speed/peak. Builds take turns, and every run
-has a row. Waits are in ms, for reads up to 64 KiB. It wants 32 idle cores and a real disk, and exits
-with 1 unless every run passed.
+has a row. Waits are in ms, for reads up to 64 KiB. It wants 32 idle cores and a real disk, and
+exits with 1 unless every run passed.
 """
 
 import argparse
@@ -37,7 +37,9 @@ def number(value: float | None, decimals: int = 2) -> str:
 def slowest_stages(report: dict[str, Any]) -> str:
     load = next(stretch for stretch in report["time"] if stretch["name"] == "load")
     stages: dict[str, float] = (load["reads"] or {}).get("slowest_1_pct", {})
-    return ", ".join(f"{name} {stages[name]:.1f}" for name in sorted(stages, key=stages.get)[:-3:-1])
+    return ", ".join(
+        f"{name} {stages[name]:.1f}" for name in sorted(stages, key=stages.get)[:-3:-1]
+    )
 
 
 def cells(report: dict[str, Any]) -> list[str]:

@@ -1,4 +1,4 @@
-//! Prints whole files, one after another, for `scripts/time-tools`: `print-files HOME CAP PATH...`.
+//! Prints whole files, one after another, for `scripts/bench tools`: `print-files HOME CAP PATH...`.
 //!
 //! It first lists the subfolders that they are in. The seconds that the rest took go to stderr.
 

@@ -1,4 +1,4 @@
-//! Times reads of whole small files for `scripts/time-first-reads.py`: `time-reads HOME CAP`.
+//! Times reads of whole small files for `scripts/bench first-reads`: `time-reads HOME CAP`.
 //!
 //! For each path on stdin, it prints the milliseconds that the read took and the bytes in hex.
 

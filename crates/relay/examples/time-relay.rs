@@ -1,4 +1,4 @@
-//! The devices of `scripts/time-relays.py`.
+//! The devices of `scripts/bench relays`.
 //!
 //! | Arguments | Does |
 //! |---|---|

@@ -2,7 +2,7 @@
 //! a tab and milliseconds for each.
 //!
 //! `HOMES` is a new cluster from `countdown up`, whose `admin` has shared `FOLDER` as `archive`.
-//! The suite `library` of `scripts/time-commands.py` makes both.
+//! The suite `library` of `scripts/bench commands` makes both.
 
 mod group;
 mod reading;

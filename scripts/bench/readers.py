@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What `cat`, `get`, the gateway and the mount cost: bytes on the wire, units and processor time.
 
-    scripts/time-readers.py tiles|streams FOLDER BINARY...
+    python3 scripts/bench readers tiles|streams FOLDER BINARY...
 
 `tiles` reads 16 KiB at random places, and checks each. `streams` reads one file of 1 GiB whole,
 and then 1 GiB in files of 32 KiB.

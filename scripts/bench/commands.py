@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the commands on small and large inputs, beside other tools, and checks every answer.
 
-    "$(scripts/python-env)/python" scripts/time-commands.py target/release/countdown [SUITE]...
+    python3 scripts/bench commands target/release/countdown [SUITE]...
 
 Each run of a suite has a new cluster on loopback, and so empty caches; the inputs are in the page
 cache. It needs b3sum, curl, nginx, openssl, rclone, rsync, FUSE, and 15 GiB in the temporary

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Makes all the figures of docs/performance.md, and ends with a table of them.
 #
-#     time-reading FOLDER [RUNS]
+#     python3 scripts/bench reading FOLDER [RUNS]
 #
 # It needs root, 6 cores, 8 GB in FOLDER, and `cargo build --release --workspace --bins --example
 # print-files`. Each of its five parts takes six cores, so with 30 they run at once.
@@ -9,7 +9,7 @@
 set -euo pipefail
 mkdir -p "${1:?name a folder for the inputs}"
 folder=$(realpath "$1") runs=${2:-3}
-cd "$(dirname "$0")/.."
+cd "$(dirname "$0")/../.."
 PATH=$PATH:/usr/sbin:/sbin
 programs=${PROGRAMS:-target/release}
 python=$(scripts/python-env)/python || python=python3
@@ -18,7 +18,7 @@ read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))
 
 list() { (IFS=, && echo "$*"); }
 tools() {
-    taskset -c "$1" "$python" scripts/time-tools "$folder" --build "$programs/countdown" \
+    taskset -c "$1" "$python" scripts/bench/tools "$folder" --build "$programs/countdown" \
         --runs "$runs" "${@:2}"
 }
 loopback-large() { tools "$(list "$@")" --only big,frames,start; }
@@ -30,7 +30,7 @@ peer() {
     for _ in $(seq "$runs"); do
         timeout 100 "$programs/countdown-lab" bench serve --depth 1 --server-cores "$1" \
             "${load[@]}" | sed -n 's/^cpu_us/= peer &/p'
-        scripts/time-nginx.py "$folder/nginx" --server-core "$1" \
+        scripts/bench/nginx.py "$folder/nginx" --server-core "$1" \
             "${load[@]}" | sed -n 's/^cpu_us/= nginx &/p'
     done
 }

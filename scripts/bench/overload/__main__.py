@@ -1,4 +1,4 @@
-"""Measures whether overload feeds itself: `python3 scripts/time-overload target/release`.
+"""Measures whether overload feeds itself: `python3 scripts/bench overload target/release`.
 
 32 on-demand mirrors share two cores, and pay for each TCP segment as small cloud machines do.
 32 jobs read 1 KiB at a time. A first run finds the most that warm mirrors serve within 200 ms.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times one nginx worker, as `countdown-lab bench serve --depth 1` times a peer.
 
-    scripts/time-nginx.py FOLDER --size 4096 --server-core 0 --cores 1-7 [--threads 32]
-    scripts/time-nginx.py FOLDER --typical --cache-mib 2048 --server-core 0 --cores 1-7
+    python3 scripts/bench nginx FOLDER --size 4096 --server-core 0 --cores 1-7 [--threads 32]
+    python3 scripts/bench nginx FOLDER --typical --cache-mib 2048 --server-core 0 --cores 1-7
 
 FOLDER gets files of 2 MiB, which later runs reuse. wrk reads random ranges of them over TLS 1.3 on
 256 connections. There are 2,048 files, kept out of the page cache. With --cache-mib there are 512,

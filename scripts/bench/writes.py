@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times `put` to a receiver with a mirror, beside rsync and the disk itself, and checks each file.
 
-    scripts/time-writes.py target/release/countdown [small] [large] [farm] [reads] [one] [edit]
+    python3 scripts/bench writes BINARY [small] [large] [farm] [reads] [one] [edit]
         [artists] [cut_off]
 
 Everything is made under $TMPDIR, which should be a real disk. `reads` needs the example

@@ -2,7 +2,7 @@
 """Times a small file at a new peer through the library, the mount, the gateway and Python.
 
     cargo build --release --bins && cargo build --release -p countdown-client --example time-reads
-    "$(scripts/python-env)/python" scripts/time-first-reads.py target/release/countdown
+    python3 scripts/bench first-reads target/release/countdown
 
 Each shot is on one peer only. A reader that is already running turns to one shot after another.
 Its first file there needs a connection and a refill, and its second shows what the interface costs.

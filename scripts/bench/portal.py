@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Times one core of a portal beside one nginx worker, both over TLS on loopback.
 
-    scripts/time-portal.py target/release/countdown rate --cores 0-5
-    scripts/time-portal.py target/release/countdown viewers --cores 0-11
-    scripts/time-portal.py target/release/countdown passes --cores 0-5
+    python3 scripts/bench portal target/release/countdown rate --cores 0-5
+    python3 scripts/bench portal target/release/countdown viewers --cores 0-11
+    python3 scripts/bench portal target/release/countdown passes --cores 0-5
 
 `rate` downloads a movie with 1 and with 4 curls. `viewers` has Chromium start a movie while 200
 others stream it, and then has 200 start at one instant. `passes` counts what Chromium spends on a
@@ -17,7 +17,6 @@ import base64
 import contextlib
 import filecmp
 import hashlib
-import importlib
 import json
 import multiprocessing
 import os
@@ -34,7 +33,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-nginx = importlib.import_module("time-nginx").nginx
+from nginx import nginx
 
 MIB = 1 << 20
 VIEWERS, VIEWER_MBIT, VIEWER_PROCESSES = 200, 8, 8

@@ -2,7 +2,7 @@
 """Times laptops behind nftables routers, and relays. Everything runs in namespaces of its own.
 
 cargo build --release -p countdown -p countdown-relay --bins --example time-relay
-scripts/time-relays.py target/release SUITE...
+python3 scripts/bench relays target/release SUITE...
 """
 
 import argparse

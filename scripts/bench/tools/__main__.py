@@ -1,7 +1,7 @@
 """Times every way to read, on loopback or over a long link, beside nginx, rclone and rsync.
 
     cargo build --release --workspace --bins --example print-files
-    "$(scripts/python-env)/python" scripts/time-tools FOLDER [--far] [TOOLS:INPUTS]...
+    python3 scripts/bench tools FOLDER [--far] [TOOLS:INPUTS]...
 
 A row such as `nginx,mount:big,frames` runs each of those tools on each of those inputs.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times one-file versions of a large share, from the owner to a mirror, a mount and a copy.
 
-    scripts/time-versions.py target/release/countdown FOLDER [--mirror] [--mount] [--copy]
+    python3 scripts/bench versions target/release/countdown FOLDER [--mirror] [--mount] [--copy]
 
 FOLDER is changed and then put back. Make it with the `measure make` example of `crates/content`.
 """

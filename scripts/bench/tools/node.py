@@ -1,6 +1,6 @@
 """Times what a render node does: scattered reads, many jobs on one shot, and many small files.
 
-    "$(scripts/python-env)/python" scripts/time-tools/node.py FOLDER [--build BINARY]... [ROW]...
+    python3 scripts/bench node FOLDER [--build BINARY]... [ROW]...
 
 Rows  mount:N, gateway:N, python:N  typical reads at random places of 2 GiB, by N threads
       jobs:N    N jobs under `run`, each with its own capability, hash the same 240 MiB
