@@ -42,6 +42,8 @@ pub enum ToPeer {
     /// The holder will take its next request nowhere else. So a mirror whose sources seem silent
     /// waits for the end of its fetch, and does not send the holder away.
     Insist,
+    /// Replies to this leaf wait in a queue, and so do pongs. Free, and answered by [`FromPeer::Rivals`].
+    Late { cap: CapId },
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.
@@ -125,4 +127,6 @@ pub enum FromPeer {
     Closing(Refusal),
     /// Like `Served`, from a mirror that first had to fetch something.
     Fetched { id: u64, units: Units, waits: Waits },
+    /// How many leaves find this peer's replies late, if most of its readers do. Otherwise 1.
+    Rivals(u8),
 }

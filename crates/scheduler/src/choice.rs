@@ -355,9 +355,9 @@ impl<'a, R> Choice<'a, R> {
     /// How long the read would take at `peer`, behind the bytes that the leaf has already asked for there.
     fn wait(&self, peer: PeerId) -> Duration {
         let ahead = self.lane(peer).map_or(0, |lane| match self.read.wanted.is_long {
-            true => lane.open_bytes + lane.backlog_bytes,
+            true => lane.open_bytes() + lane.backlog_bytes,
             false if self.pool.up(peer).count() > 1 => 0,
-            false => lane.open_bytes,
+            false => lane.open_bytes(),
         });
         let unanswered = self.pool.quiet(peer, self.now).1;
         self.delay(peer).max(unanswered)

@@ -48,7 +48,7 @@ pub struct Connection<R> {
     /// When it was dialed, or last ended a silence.
     pub spoke_at: Instant,
     /// When it last brought a long reply.
-    long_at: Instant,
+    pub long_at: Instant,
     /// By id. The first `sent` have left.
     pub requests: VecDeque<Request<R>>,
     pub sent: usize,

@@ -1,14 +1,15 @@
-//! One leaf's reads: its lane at each peer, the order in which a backlog leaves, and when a peer is released.
+//! One leaf's reads: its lane at each peer, and when a peer is released.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
 
 use countdown_model::Refusal;
 
+use crate::admission::{Gate, Growth};
 use crate::peer::PeerId;
 use crate::read::{ReadId, is_passing};
-use crate::speed::{Flow, Wait};
-use crate::timing::{MAX_BACKLOG, MAX_QUEUED, MAX_STALL, RETRY, TICK};
+use crate::speed::Wait;
+use crate::timing::{MAX_QUEUED, MAX_STALL, RETRY};
 
 /// A leaf is busy, and worth several homes, once it makes this many reads in a second.
 const BUSY_READS: u32 = 24;
@@ -29,22 +30,22 @@ pub struct Leaf {
     /// A bit for each of its latest replies: whether that waited for a unit.
     pub waited_for_units: u128,
     pub growth: Growth,
-    /// By spans of [`MAX_BACKLOG`].
-    pub served: Flow,
+    /// Its reads that no peer can be asked for.
+    pub stranded: BTreeSet<ReadId>,
     /// Its reads in the second that began then, and whether the one before was busy.
     recent: Option<(Instant, u32, bool)>,
     /// How many requests it has sent to its homes, and aside from them.
     sent: [u64; 2],
 }
 
-/// One leaf's reads at one peer. The arrays are of short reads and long ones, which never wait for each other.
+/// One leaf's reads at one peer.
+#[derive(Default)]
 pub struct Lane {
     pub peer: PeerId,
-    pub open: [usize; 2],
-    pub open_bytes: u64,
-    /// By spans of [`crate::timing::CROWDED`].
-    pub served: Flow,
-    pub backlog: [Backlog; 2],
+    /// For short reads, and for long ones.
+    pub gates: [Gate; 2],
+    /// When the peer was last told that its replies are late.
+    pub told_late_at: Option<Instant>,
     pub backlog_bytes: u64,
     /// What the peer's last reply said that the leaf has left there.
     pub units: usize,
@@ -63,29 +64,6 @@ pub struct Lane {
     uses: [Option<(u64, u64)>; 2],
 }
 
-/// Reads that wait unsent.
-#[derive(Default)]
-pub struct Backlog {
-    pub prompt: BTreeSet<ReadId>,
-    pub patient: BTreeSet<ReadId>,
-    pub is_patients_turn: bool,
-}
-
-/// Tells overload from a long list of work. A caller that waits for answers before it asks for more
-/// has a backlog of constant length. Only one that does not wait has a backlog that keeps growing.
-#[derive(Default)]
-pub struct Growth {
-    /// The prompt reads that have not ended.
-    pub reads: usize,
-    most_reads: usize,
-    /// When the present run of new highs began, and its latest.
-    run: Option<(Instant, Instant)>,
-    /// Such a run has lasted for [`MAX_QUEUED`], and the backlog has not cleared since.
-    has_lasted: bool,
-    /// The same for [`MAX_BACKLOG`], with more reads than are served in that time.
-    pub is_overloaded: bool,
-}
-
 impl Leaf {
     pub fn lane(&self, peer: PeerId) -> Option<&Lane> {
         self.lanes.iter().find(|it| it.peer == peer)
@@ -94,7 +72,7 @@ impl Leaf {
     pub fn lane_mut(&mut self, peer: PeerId) -> &mut Lane {
         match self.lanes.iter().position(|it| it.peer == peer) {
             Some(at) => &mut self.lanes[at],
-            None => self.lanes.push_mut(Lane::new(peer)),
+            None => self.lanes.push_mut(Lane { peer, told_homes: 1, ..Lane::default() }),
         }
     }
 
@@ -113,7 +91,7 @@ impl Leaf {
         let is_recent = |it: &Lane| it.sent_at.is_some_and(|at| now < at + MAX_QUEUED);
         self.lanes.retain(|it| it.is_visited || it.reads() > 0 || is_recent(it));
         if self.lanes.iter().all(|it| it.waiting() == 0) {
-            self.growth = Growth { reads: self.growth.reads, ..Growth::default() };
+            self.growth.on_cleared();
         }
         !self.lanes.is_empty() || self.reads > 0 || self.spare_units > 0
     }
@@ -162,36 +140,21 @@ impl Leaf {
 }
 
 impl Lane {
-    fn new(peer: PeerId) -> Self {
-        Self {
-            peer,
-            open: [0; 2],
-            open_bytes: 0,
-            served: Flow::default(),
-            backlog: Default::default(),
-            backlog_bytes: 0,
-            units: 0,
-            told_homes: 1,
-            refusal: None,
-            unsourced: None,
-            sent_at: None,
-            progress_at: None,
-            is_visited: false,
-            uses: [None; 2],
-        }
-    }
-
-    pub fn queued(&self) -> impl Iterator<Item = ReadId> {
-        self.backlog.iter().flat_map(|it| it.prompt.iter().chain(&it.patient)).copied()
+    pub fn queued(&self) -> impl Iterator<Item = &BTreeSet<ReadId>> {
+        self.gates.iter().flat_map(|it| [&it.prompt, &it.patient])
     }
 
     pub fn waiting(&self) -> usize {
-        self.backlog.iter().map(|it| it.prompt.len() + it.patient.len()).sum()
+        self.gates.iter().map(Gate::waiting).sum()
     }
 
     /// Those that are open, and those that wait.
     pub fn reads(&self) -> usize {
-        self.open[0] + self.open[1] + self.waiting()
+        self.gates.iter().map(|it| it.open + it.waiting()).sum()
+    }
+
+    pub fn open_bytes(&self) -> u64 {
+        self.gates.iter().map(|it| it.open_bytes).sum()
     }
 
     /// A peer that is unable to serve the leaf gets one request now and then, however many reads wait.
@@ -210,53 +173,16 @@ impl Lane {
     }
 }
 
-impl Backlog {
-    /// The oldest. But while the backlog grows the oldest prompt reads will be late anyway, so the newest
-    /// goes first, in turn with the oldest patient one.
-    pub fn next(&self, is_growing: bool) -> Option<ReadId> {
-        let patient = self.patient.first();
-        if !is_growing {
-            return patient.into_iter().chain(self.prompt.first()).min().copied();
-        }
-        let prompt = self.prompt.last();
-        if self.is_patients_turn { patient.or(prompt) } else { prompt.or(patient) }.copied()
-    }
-
-    pub fn newest(&self) -> Option<ReadId> {
-        self.patient.last().max(self.prompt.last()).copied()
-    }
-}
-
-impl Growth {
-    /// A prompt read has had to wait for room.
-    pub fn on_queued(&mut self, served: &Flow, now: Instant) {
-        if self.reads > self.most_reads {
-            let began = self.current_run(now).map_or(now, |(began, _)| began);
-            (self.most_reads, self.run) = (self.reads, Some((began, now)));
-            self.has_lasted |= now >= began + MAX_QUEUED;
-            self.is_overloaded |=
-                now >= began + MAX_BACKLOG && self.reads > served.in_last(MAX_BACKLOG, now);
-        }
-    }
-
-    pub fn is_growing(&self, now: Instant) -> bool {
-        self.has_lasted || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK)
-    }
-
-    fn current_run(&self, now: Instant) -> Option<(Instant, Instant)> {
-        self.run.filter(|(_, last)| now < *last + MAX_QUEUED / 4)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timing::TICK;
 
     #[test]
     fn a_peer_that_has_not_answered_yet_does_not_outweigh_word_of_a_held_window() {
         let (said, mut leaf) = (Instant::now(), Leaf::default());
         leaf.lane_mut(PeerId(0)).refusal = Some((said, Refusal::WindowHeld(Vec::new())));
-        leaf.lane_mut(PeerId(1)).open[0] = 1;
+        leaf.lane_mut(PeerId(1)).gates[0].open = 1;
         assert!(leaf.is_window_held(said + TICK));
         assert!(!leaf.is_window_held(said + MAX_STALL), "that word is old");
 

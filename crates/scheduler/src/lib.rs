@@ -4,7 +4,7 @@
 //!
 //! 1. A leaf keeps to its *homes*, the first peers in its own order that serve. Each read goes to the
 //!    home that will answer soonest, and to another peer only if that is measurably quicker.
-//! 2. A leaf has a bounded number of requests open at a peer. The rest wait unsent, so they can move
+//! 2. A leaf has as many requests open at a peer as that serves promptly. The rest wait unsent, so they can move
 //!    for free. A backlog that keeps growing is served newest first. Only once it holds seconds of
 //!    work are its oldest reads refused.
 //! 3. A repeat may cost a unit. So a request that was sent moves only when its peer has given it back,
@@ -12,8 +12,20 @@
 //!
 //! `journal/one-scheduler.md` has the reasons and the measurements.
 
+/// A trial's setting: the variable `T_NAME`.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("T_", $name)).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
+mod admission;
 mod choice;
 mod connection;
+mod crowd;
 mod in_flight;
 mod leaf;
 mod peer;
@@ -28,6 +40,7 @@ pub mod timing;
 mod yielding;
 
 pub use connection::{ConnectionId, Frame, Settled};
+pub use crowd::Crowd;
 pub use in_flight::InFlight;
 pub use peer::{Fault, PeerId, Standing};
 pub use pool::Output;

@@ -68,14 +68,16 @@ pub struct Peer {
     pub site: Site,
     /// What pings take, and short reads that wait for no unit or fetch.
     pub delay: Wait,
+    /// The same, with the answers that ended a silence. A queue that grows quickly looks like one.
+    pub lag: Wait,
     pub pace: Pace,
     pub served: u64,
     /// When it last served a read, or a slow reply of its grew.
     pub progress_at: Option<Instant>,
     /// When it last served a short read.
     pub short_at: Option<Instant>,
-    /// Its replies in the last round trip, and in the one that began then.
-    replies: ([usize; 2], Option<Instant>),
+    /// When it last said how many leaves find its replies late, and that number.
+    pub rivals: Option<(Instant, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -106,11 +108,12 @@ impl Peer {
             is_relayed: false,
             site: Site::default(),
             delay: Wait::default(),
+            lag: Wait::default(),
             pace: Pace::default(),
             served: 0,
             progress_at: None,
             short_at: None,
-            replies: ([0; 2], None),
+            rivals: None,
         }
     }
 
@@ -129,6 +132,13 @@ impl Peer {
         self.answered_send = self.answered_send.max(Some(sent_at));
         self.redial.reset();
         self.on_round_trip(now - sent_at);
+    }
+
+    /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
+    pub fn sample_lag(&mut self, took: Duration, is_exact: bool, now: Instant) {
+        if is_exact || took < self.lag.at(now) {
+            self.lag.sample(took, now);
+        }
     }
 
     /// Whether it does not answer, and may well do so yet.
@@ -212,18 +222,9 @@ impl Peer {
         self.progress_at.is_some_and(|at| now < at + time)
     }
 
-    pub fn count_reply(&mut self, now: Instant) {
-        let ([last, this], began) = &mut self.replies;
-        let round_trip = self.round_trip.unwrap_or_default();
-        if began.is_none_or(|at| now >= at + round_trip) {
-            (*last, *this, *began) = (*this, 0, Some(now));
-        }
-        *this += 1;
-    }
-
-    /// How many replies the path itself holds at the present rate. Queues add nothing to this.
-    pub fn replies_in_a_round_trip(&self) -> usize {
-        self.replies.0[0].max(self.replies.0[1])
+    /// How many leaves share a queue there that most of its readers wait in.
+    pub fn rivals(&self, now: Instant) -> Option<usize> {
+        self.rivals.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, count)| count.max(1))
     }
 }
 

@@ -101,6 +101,12 @@ impl<R> Pool<R> {
         Some(self[peer].pace.bytes_in(time)? * apart)
     }
 
+    /// How long answers wait on the way from `peer`, beyond a round trip. Waits for units and fetches do not count.
+    pub fn queue(&self, peer: PeerId, now: Instant) -> Duration {
+        let lag = self[peer].lag.at(now).max(self.quiet(peer, now).1);
+        lag.saturating_sub(self[peer].round_trip.unwrap_or_default())
+    }
+
     /// Whether this process has lately been short of processor time.
     pub fn is_starved(&self, now: Instant) -> bool {
         self.ran_late_at.is_some_and(|at| now < at + MAX_STALL / 2)
@@ -266,6 +272,10 @@ impl<R> Pool<R> {
         let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
         // A handshake takes two round trips.
         let on_its_way = 2 * self[id.peer].site.distance();
+        // In an overloaded peer's queue a ping only adds to the load, and a move adds to another's.
+        let queue = self[id.peer].lag.at(now)
+            * knob!("GRACE", 1) as u32
+            * u32::from(self[id.peer].rivals(now) > Some(1));
         let connection = self.get_mut(id).filter(|it| !it.is_spent())?;
         let close_at =
             Some(connection.idle_since().unwrap_or(now) + IDLE).filter(|at| now < *at)?;
@@ -274,7 +284,7 @@ impl<R> Pool<R> {
             (true, Some(timer)) => {
                 // The peer's other connections may have had the link meanwhile.
                 let others = heard_at.map(|at| timer.quiet(now).0.saturating_sub(now - at));
-                timer.judge(patience + others.unwrap_or_default().min(MAX_STALL), now)
+                timer.judge(queue, patience + others.unwrap_or_default().min(MAX_STALL), now)
             }
             (_, None) if connection.purpose == Purpose::Main => {
                 match connection.dialed_at + on_its_way + patience {

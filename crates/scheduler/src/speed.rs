@@ -18,32 +18,6 @@ pub struct Pace {
     at: Option<Instant>,
 }
 
-/// Counts replies over spans of time. Each call must name the same span.
-#[derive(Clone, Copy, Default)]
-pub struct Flow {
-    /// In the last whole span, and in the one that is under way.
-    replies: [usize; 2],
-    began: Option<Instant>,
-}
-
-impl Flow {
-    pub fn count(&mut self, span: Duration, now: Instant) {
-        if self.began.is_none_or(|at| now >= at + span) {
-            *self = Self { replies: [self.in_last(span, now), 0], began: Some(now) };
-        }
-        self.replies[1] += 1;
-    }
-
-    /// The replies of the last whole span.
-    pub fn in_last(&self, span: Duration, now: Instant) -> usize {
-        match self.began {
-            Some(at) if now < at + span => self.replies[0],
-            Some(at) if now < at + 2 * span => self.replies[1],
-            _ => 0,
-        }
-    }
-}
-
 impl Wait {
     /// A sample weighs an eighth, and up to half after a pause.
     pub fn sample(&mut self, took: Duration, now: Instant) {

@@ -232,6 +232,7 @@ impl Task {
             FromPeer::Pong { cut_off, is_fetching, .. } => {
                 scheduler.on_pong(self.id, cut_off, is_fetching, now);
             }
+            FromPeer::Rivals(leaves) => scheduler.on_rivals(self.id, leaves.into(), now),
             FromPeer::Closing(refusal) => {
                 // Every read is told why the peer did not take the connection.
                 while let (Refusal::Unavailable(_), Some(id)) =

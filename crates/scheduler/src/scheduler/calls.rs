@@ -1,6 +1,6 @@
 //! The scheduler, as a read's caller sees it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -29,7 +29,6 @@ impl<R: Clone> Scheduler<R> {
             pool: Pool::new(max_connections),
             leaves: BTreeMap::new(),
             reads: BTreeMap::new(),
-            stranded: BTreeSet::new(),
             homes: homes.clamp(1, MAX_HOMES),
             last_id: 0,
             ticks: 0,
@@ -199,7 +198,7 @@ impl<R: Clone> Scheduler<R> {
 
     /// Routes have changed, which may concern any read that is in trouble.
     pub fn on_routes(&mut self, now: Instant) {
-        for read in self.reads.values() {
+        for read in self.reads_in_doubt(now).iter().filter_map(|id| self.reads.get(id)) {
             if !read.is_in_order(&self.pool, now) {
                 self.pool.outputs.push(Output::Tell(read.payload.clone(), Event::Troubled));
             }
@@ -214,7 +213,7 @@ impl<R: Clone> Scheduler<R> {
     /// What to do. To be called after every other call, or batch of calls.
     pub fn outputs(&mut self, now: Instant) -> impl Iterator<Item = Output<R>> {
         if self.reviews < REVIEWS_PER_TICK && std::mem::take(&mut self.pool.has_news) {
-            self.review_all(now);
+            self.review_all(false, now);
         }
         self.pool.outputs.drain(..)
     }

@@ -5,15 +5,16 @@ use std::time::{Duration, Instant};
 use countdown_model::Refusal;
 use countdown_model::distance::SITE;
 use countdown_model::query::Mirror;
+use countdown_model::read::Units;
 
 use super::Scheduler;
+use super::placing::pace;
 use crate::connection::{ConnectionId, Frame, Purpose, Request, Settled};
 use crate::peer::{Fault, PeerId};
 use crate::pool::Output;
-use crate::progress::Place;
 use crate::read::{Event, Manner, Reply, is_passing, is_unable};
 use crate::speed::MIB;
-use crate::timing::{CROWDED, MAX_BACKLOG, MAX_STALL, MIN_GAIN, RETRY, TICK};
+use crate::timing::{MAX_STALL, MIN_GAIN, RETRY, TICK};
 
 /// A reply of up to this size takes about as long as a pong.
 const MAX_SHORT_BYTES: usize = 72 << 10;
@@ -132,6 +133,7 @@ impl<R: Clone> Scheduler<R> {
         let Some(sent_at) = timer.on_pong(now) else { return };
         let (round_trip, purpose) = (timer.round_trip().min(), connection.purpose);
         let is_clear = connection.is_clear_since(sent_at);
+        let shows_lag = connection.long_at <= sent_at;
         let was_awaited = std::mem::take(&mut connection.is_probed);
         let peer = &mut self.pool[id.peer];
         peer.on_answer(sent_at, now);
@@ -141,11 +143,17 @@ impl<R: Clone> Scheduler<R> {
             peer.round_trip = Some(round_trip);
             peer.delay.sample(now - sent_at, now);
         }
+        peer.sample_lag(now - sent_at, shows_lag, now);
         peer.is_cut_off = is_cut_off;
         self.pool.has_news |= is_cut_off || peer.on_able(sent_at, now) || was_awaited;
         if is_cut_off {
             self.pool.blame(id.peer, Fault::Unable, now);
         }
+    }
+
+    /// The peer has answered [`ToPeer::Late`](countdown_model::read::ToPeer::Late).
+    pub fn on_rivals(&mut self, id: ConnectionId, leaves: usize, now: Instant) {
+        self.pool[id.peer].rivals = Some((now, leaves));
     }
 
     /// `None` if the peer made the request's id up.
@@ -160,11 +168,17 @@ impl<R: Clone> Scheduler<R> {
         let connection = self.pool.get_mut(id)?;
         let request = connection.settle(request, is_served, now)?;
         let is_clear = connection.is_clear_since(request.since);
+        let is_plain = matches!(
+            reply,
+            Reply::Served { units: Units { waited: false, .. }, was_fetched: false, .. }
+        );
+        let shows_lag = is_plain && !request.is_long && connection.long_at <= request.since;
         let bytes = if let Reply::Served { bytes, .. } = reply { bytes } else { 0 };
         connection.timer.as_mut()?.on_reply(now - request.since, bytes);
         if connection.requests.len() > connection.sent {
             self.pool.outputs.push(Output::Wake(id));
         }
+        self.pool[id.peer].sample_lag(now - request.since, shows_lag, now);
         self.learn(id.peer, &request, (reply, is_clear), now);
         let mut is_wanted = false;
         if let Some(read) = self.reads.get_mut(&request.read) {
@@ -224,12 +238,10 @@ impl<R: Clone> Scheduler<R> {
                 }
             }
         }
-        let tests = self.reads.iter().filter(|(_, it)| it.wanted.manner == Manner::Test);
-        let unsent =
-            tests.filter(|(_, it)| matches!(it.place, Place::Queued(peer) if peer == id.peer));
-        for read in
-            Vec::from_iter(unsent.map(|it| *it.0).filter(|_| connection.purpose == Purpose::Main))
-        {
+        let lanes = self.leaves.values().filter_map(|it| it.lane(id.peer));
+        let unsent = lanes.flat_map(|it| &it.gates).flat_map(|it| &it.patient).copied();
+        let tests = unsent.filter(|it| self.reads[it].wanted.manner == Manner::Test);
+        for read in Vec::from_iter(tests.filter(|_| connection.purpose == Purpose::Main)) {
             self.detach(read);
             self.pool
                 .outputs
@@ -250,7 +262,6 @@ impl<R: Clone> Scheduler<R> {
         if let Reply::Served { bytes, units, was_fetched } = reply {
             (peer.served, peer.progress_at) = (peer.served + 1, Some(now));
             peer.short_at = (!request.is_long).then_some(now).or(peer.short_at);
-            peer.count_reply(now);
             if was_fetched {
                 peer.on_fetched(now);
             }
@@ -278,9 +289,9 @@ impl<R: Clone> Scheduler<R> {
             Reply::Served { units, was_fetched, .. } => {
                 let lane = leaf.lane_mut(from);
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
-                lane.served.count(CROWDED, now);
-                leaf.served.count(MAX_BACKLOG, now);
+                pace(lane, &mut self.pool, &read.wanted, (took, was_fetched), now);
                 leaf.waited_for_units = leaf.waited_for_units << 1 | u128::from(units.waited);
+                leaf.growth.served = leaf.growth.served.saturating_add(1);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
                     // As a slow miss it would keep the leaf to one home, and so to fewer units still.

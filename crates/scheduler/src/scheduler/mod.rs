@@ -5,7 +5,7 @@ mod events;
 mod placing;
 mod review;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 pub use calls::Depth;
@@ -17,13 +17,12 @@ use crate::progress::Read;
 use crate::read::ReadId;
 use crate::speed::MIB;
 
-/// A leaf's open requests at a slow peer, beyond those that the path itself holds. More would only wait in
-/// the peer's queue, from which they cannot be moved or refused for free.
+/// The requests that a leaf may have open however slow its replies are, as its path may be at fault.
+/// Its homes divide them, and so do the rivals at a peer that is overloaded.
 const OPEN_READS: usize = 64;
 /// The bytes that may be open on the thinnest link: one long reply that arrives, and the next.
 const MIN_OPEN_BYTES: u64 = 2 * MIB;
-/// After this many reviews, news waits for the next tick. News is most frequent when reads back up,
-/// and a review of them all for each piece would leave no time to serve any.
+/// After this many reviews, news waits for the next tick. News is most frequent when reads back up.
 const REVIEWS_PER_TICK: usize = 2_048;
 
 /// All of one client's reads. `R` is a caller's payload, which comes back with the read's requests and news.
@@ -31,8 +30,6 @@ pub struct Scheduler<R> {
     pool: Pool<R>,
     leaves: BTreeMap<CapId, Leaf>,
     reads: BTreeMap<ReadId, Box<Read<R>>>,
-    /// The reads that no peer can be asked for.
-    stranded: BTreeSet<ReadId>,
     /// How many homes a busy leaf keeps.
     homes: usize,
     /// Of reads and of requests.

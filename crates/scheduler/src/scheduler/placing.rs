@@ -1,12 +1,12 @@
 //! Moves a read into a lane's backlog, from there onto a connection, and out again.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use countdown_model::CapId;
 use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
-use countdown_model::{CapId, limits};
 
-use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes, path_reads};
+use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes};
 use crate::choice::Choice;
 use crate::connection::Request;
 use crate::leaf::Lane;
@@ -14,14 +14,14 @@ use crate::peer::{PeerId, Standing};
 use crate::pool::{Output, Pool};
 use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId, Wanted};
-use crate::timing::{CROWDED, MAX_STALL, PEER_QUEUE, TICK};
+use crate::timing::{CROWDED, MAX_STALL, MIN_GAIN, PEER_QUEUE, RETRY, TICK};
 
 impl<R: Clone> Scheduler<R> {
     /// Finds a peer for a read that is in no lane, or strands it.
     pub(super) fn place(&mut self, id: ReadId, now: Instant) {
         let Some(read) = self.reads.get_mut(&id) else { return };
-        self.stranded.remove(&id);
         let leaf = self.leaves.entry(read.wanted.leaf).or_default();
+        leaf.stranded.remove(&id);
         let (first, is_new) =
             (read.wanted.candidates.first().copied(), matches!(read.place, Place::Judged));
         if let Some(only) = first.filter(|_| read.wanted.manner == Manner::Test) {
@@ -43,7 +43,7 @@ impl<R: Clone> Scheduler<R> {
             Some(peer) => self.enqueue(id, peer, now),
             None => {
                 read.begin_sparing(now);
-                self.stranded.insert(id);
+                leaf.stranded.insert(id);
             }
         }
     }
@@ -57,16 +57,16 @@ impl<R: Clone> Scheduler<R> {
         if let Some((_, asked_at)) = lane.unsourced.as_mut().filter(|_| read.is_unsourced) {
             *asked_at = now;
         }
-        let is_first = lane.backlog[usize::from(is_long)].newest().is_none();
+        let is_first = lane.gates[usize::from(is_long)].waiting() == 0;
         if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, &read.wanted, now) {
             return self.send(id, peer, now);
         }
         read.place = Place::Queued(peer);
         lane.backlog_bytes += u64::from(bytes);
-        let backlog = &mut lane.backlog[usize::from(is_long)];
+        let backlog = &mut lane.gates[usize::from(is_long)];
         if manner == Manner::Prompt {
             backlog.prompt.insert(id);
-            leaf.growth.on_queued(&leaf.served, now);
+            leaf.growth.on_queued(now);
         } else {
             backlog.patient.insert(id);
         }
@@ -79,11 +79,11 @@ impl<R: Clone> Scheduler<R> {
             while let Some(leaf) = self.leaves.get_mut(&cap)
                 && let is_growing = leaf.growth.is_growing(now)
                 && let lane = leaf.lane_mut(peer)
-                && let Some(id) = lane.backlog[class].next(is_growing)
+                && let Some(id) = lane.gates[class].next(is_growing)
                 && self.pool.is_up(peer)
                 && has_room(lane, &self.pool, &self.reads[&id].wanted, now)
             {
-                lane.backlog[class].is_patients_turn ^= true;
+                lane.gates[class].is_patients_turn ^= true;
                 self.detach(id);
                 self.send(id, peer, now);
             }
@@ -106,13 +106,13 @@ impl<R: Clone> Scheduler<R> {
         match std::mem::replace(&mut read.place, Place::Judged) {
             Place::Judged => None,
             Place::Stranded => {
-                self.stranded.remove(&id);
+                self.leaves.get_mut(&read.wanted.leaf)?.stranded.remove(&id);
                 None
             }
             Place::Queued(peer) => {
                 let lane = self.leaves.get_mut(&read.wanted.leaf)?.lane_mut(peer);
-                lane.backlog[class].prompt.remove(&id);
-                lane.backlog[class].patient.remove(&id);
+                lane.gates[class].prompt.remove(&id);
+                lane.gates[class].patient.remove(&id);
                 lane.backlog_bytes -= bytes;
                 lane.progress_at.into_iter().for_each(|at| read.on_progress(at));
                 None
@@ -120,8 +120,8 @@ impl<R: Clone> Scheduler<R> {
             Place::Sent(attempt) => {
                 let lane =
                     self.leaves.get_mut(&read.wanted.leaf)?.lane_mut(attempt.connection.peer);
-                lane.open[class] -= 1;
-                lane.open_bytes -= bytes;
+                lane.gates[class].open -= 1;
+                lane.gates[class].open_bytes -= bytes;
                 Some((read.wanted.leaf, attempt))
             }
         }
@@ -156,8 +156,15 @@ impl<R: Clone> Scheduler<R> {
             }
         }
         let lane = leaf.lane_mut(peer);
-        lane.open[usize::from(is_long)] += 1;
-        lane.open_bytes += u64::from(bytes);
+        if self.pool.queue(peer, now) > Duration::from_millis(knob!("KNEE", 20))
+            && lane.told_late_at.is_none_or(|at| now >= at + RETRY)
+        {
+            lane.told_late_at = Some(now);
+            self.pool.hint(peer, ToPeer::Late { cap });
+        }
+        let gate = &mut lane.gates[usize::from(is_long)];
+        gate.open += 1;
+        gate.open_bytes += u64::from(bytes);
         lane.sent_at = Some(now);
 
         self.last_id += 1;
@@ -193,7 +200,7 @@ impl<R: Clone> Scheduler<R> {
 /// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
 /// free to move, until their peer is about to need them.
 fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bool {
-    let peer = &pool[lane.peer];
+    let (peer, gate) = (&pool[lane.peer], &lane.gates[usize::from(wanted.is_long)]);
     let bytes = || {
         let in_path = path_bytes(peer.round_trip.unwrap_or_default());
         let in_path = in_path.min(pool.bytes_in(lane.peer, 2 * MAX_STALL).unwrap_or(in_path));
@@ -201,24 +208,44 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     };
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
-        || lane.open[1] == 0
-        || lane.open_bytes + u64::from(wanted.bytes) <= bytes();
+        || gate.open == 0
+        || gate.open_bytes + u64::from(wanted.bytes) <= bytes();
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
-    wanted.manner == Manner::Test
-        || (answers && fits && lane.open[usize::from(wanted.is_long)] < max_open(lane, pool, now))
-}
-
-/// How many short requests `lane` may have open, and as many long ones.
-fn max_open<R>(lane: &Lane, pool: &Pool<R>, now: Instant) -> usize {
-    let peer = &pool[lane.peer];
-    // A busy peer answers in batches, which say nothing of the path.
-    let in_path =
-        path_reads(peer.round_trip.unwrap_or_default()).min(2 * peer.replies_in_a_round_trip());
-    let least = OPEN_READS / usize::from(lane.told_homes) + in_path;
-    // On a starved machine the queue is the reader's own, and fewer requests would only make it fall behind.
-    let time = if pool.is_starved(now) { CROWDED } else { PEER_QUEUE };
-    let served = lane.served.in_last(CROWDED, now) as f64 * time.div_duration_f64(CROWDED);
     // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
     let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
-    limits::READS_IN_FLIGHT.min(served as usize).max(least) + misses
+    wanted.manner == Manner::Test
+        || (answers && fits && gate.has_room(least_open(lane, pool, now) + misses))
+}
+
+/// How many requests `lane` may have open however slow its replies are.
+fn least_open<R>(lane: &Lane, pool: &Pool<R>, now: Instant) -> usize {
+    let ample = OPEN_READS / usize::from(lane.told_homes);
+    let by_delay =
+        Duration::from_millis(knob!("KNEE", 20)).div_duration_f64(pool.queue(lane.peer, now));
+    let rivals = pool[lane.peer].rivals(now).unwrap_or(OPEN_READS);
+    ((ample as f64 * by_delay * by_delay) as usize).max(OPEN_READS / rivals).clamp(1, ample)
+}
+
+/// Sets the limit of `lane` by a reply that `took` this long, and needed no fetch.
+pub(super) fn pace<R>(
+    lane: &mut Lane,
+    pool: &mut Pool<R>,
+    wanted: &Wanted,
+    (took, was_fetched): (Duration, bool),
+    now: Instant,
+) {
+    let peer = &pool[lane.peer];
+    let (path, least) = (peer.round_trip.unwrap_or_default(), least_open(lane, pool, now));
+    // On a starved machine the queue is the reader's own, and fewer requests would only make it fall behind.
+    let target = match peer.rivals(now) > Some(1) {
+        true => Duration::from_millis(knob!("CROWD", 50)),
+        false if pool.is_starved(now) => CROWDED,
+        false => Duration::from_millis(knob!("Q", PEER_QUEUE.as_millis() as u64)),
+    };
+    let gate = &mut lane.gates[usize::from(wanted.is_long)];
+    match knob!("RATE", 1) {
+        1 => gate.count_served(path + target, now),
+        _ if was_fetched => {}
+        _ => gate.on_served(took.saturating_sub(path), target, least),
+    }
 }

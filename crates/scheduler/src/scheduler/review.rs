@@ -14,6 +14,14 @@ use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId};
 use crate::timing::{MAX_QUEUED, MAX_STALL, OVERDUE, PING_AFTER, SECOND_OPINION, SLOW_MIB, TICK};
 
+/// So many of a queue's oldest reads, and of its newest, are looked at whenever something may have changed.
+const END: usize = 32;
+/// Any other is looked at once in so many ticks.
+const TURNS: u64 = 8;
+
+/// A leaf's backlog at a peer, or else its stranded reads.
+type Queue = (CapId, Option<PeerId>);
+
 impl<R: Clone> Scheduler<R> {
     /// To be called every [`TICK`] from the first [`Self::submit`], until it returns false.
     pub fn tick(&mut self, now: Instant) -> bool {
@@ -27,17 +35,16 @@ impl<R: Clone> Scheduler<R> {
         }
         self.note_progress(now);
         self.reviews = 0;
-        self.review_all(now);
-        self.level_backlogs(now);
         self.ticks += 1;
+        self.review_all(true, now);
+        self.level_backlogs(now);
         self.stale(now).into_iter().for_each(|id| self.tell(id, Event::Shed, now));
         self.promote_passed_over(now);
         // A backlog that is getting on is far from its deadlines.
-        let serves =
-            |cap, peer| self.progress_at(cap, peer).is_some_and(|at| now < at + MAX_STALL / 2);
-        for id in self.reads_beside(serves) {
-            self.news_of(id, now).into_iter().for_each(|event| self.tell(id, event, now));
-        }
+        let serves = |lane: &Lane| lane.progress_at.is_some_and(|at| now < at + MAX_STALL / 2);
+        self.look_at(self.queues(serves), true, |it, id| {
+            it.news_of(id, now).into_iter().for_each(|event| it.tell(id, event, now));
+        });
         self.leaves.retain(|_, leaf| leaf.tidy(now));
         self.ticked_at = (!self.reads.is_empty()).then_some(now);
         self.ticked_at.is_some()
@@ -61,38 +68,88 @@ impl<R: Clone> Scheduler<R> {
         now: Instant,
     ) {
         let Some(lane) = self.leaves.get(&cap).and_then(|it| it.lane(peer)) else { return };
-        let earlier = Vec::from_iter(lane.queued().filter(|id| self.reads[id].since < sent_at));
+        let is_earlier = |id: &&ReadId| self.reads[*id].since < sent_at;
+        let earlier = lane.queued().flat_map(|it| it.iter().take_while(is_earlier));
+        let earlier = Vec::from_iter(earlier.copied());
         earlier.into_iter().for_each(|id| self.tell(id, Event::Exhausted(peer), now));
     }
 
     /// A backlog at a peer that is in order only waits its turn. Reviews would leave no time to work it off.
-    pub(super) fn review_all(&mut self, now: Instant) {
-        let mut sound = self.backlogs();
-        sound.retain(|&(cap, peer)| {
-            self.pool[peer].standing(now) == Standing::Ready
-                && self.pool.is_up(peer)
-                && self.leaves[&cap].lane(peer).is_some_and(|it| it.is_due(now))
-        });
-        let due = self.reads_beside(|cap, peer| sound.contains(&(cap, peer)));
-        self.reviews += due.len().min(self.reads.len());
-        due.into_iter().for_each(|id| self.review(id, now));
-        sound.into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
+    pub(super) fn review_all(&mut self, is_tick: bool, now: Instant) {
+        let unsound = self.queues(|lane| self.is_sound(lane, now));
+        self.reviews += self.look_at(unsound, is_tick, |it, id| it.review(id, now));
+        self.backlogs().into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
     }
 
-    /// The reads that are sent, stranded or queued, but for the backlogs that `is_skipped` names. The
-    /// work does not grow with those.
-    fn reads_beside(&self, is_skipped: impl Fn(CapId, PeerId) -> bool) -> BTreeSet<ReadId> {
-        let sent = self.pool.all().flat_map(|(_, it)| &it.requests).map(|it| it.read);
-        let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
-            leaf.lanes.iter().filter(|it| it.waiting() > 0 && !is_skipped(*cap, it.peer))
-        });
-        sent.chain(lanes.flat_map(Lane::queued)).chain(self.stranded.iter().copied()).collect()
+    /// Every read that may be in trouble.
+    pub(super) fn reads_in_doubt(&self, now: Instant) -> Vec<ReadId> {
+        let queues = self.queues(|it| self.is_sound(it, now) && !self.pool[it.peer].is_cut_off);
+        let unsent = queues.into_iter().flat_map(|it| self.reads_in(it)).flatten().copied();
+        self.sent().into_iter().chain(unsent).collect()
+    }
+
+    fn is_sound(&self, lane: &Lane, now: Instant) -> bool {
+        self.pool[lane.peer].standing(now) == Standing::Ready
+            && self.pool.is_up(lane.peer)
+            && lane.is_due(now)
+    }
+
+    /// Calls `look` for the reads that are sent, and for those at the ends of the `queues`. These speak
+    /// for the rest, which follow if most have left, and otherwise only take turns. Returns the count of calls.
+    fn look_at(
+        &mut self,
+        mut queues: Vec<Queue>,
+        is_tick: bool,
+        mut look: impl FnMut(&mut Self, ReadId),
+    ) -> usize {
+        let (sent, mut count) = (self.sent(), 0);
+        let unsent = queues.iter().filter(|_| is_tick).flat_map(|it| self.reads_in(*it)).flatten();
+        let turns = unsent.filter(|id| id.0 % TURNS == self.ticks % TURNS);
+        let mut due = BTreeSet::from_iter(turns.chain(&sent).copied());
+        let length = |it: &Self, queue| it.reads_in(queue).map(BTreeSet::len).sum::<usize>();
+        let mut have_left = false;
+        while !due.is_empty() || !queues.is_empty() {
+            let mut lengths = Vec::from_iter(queues.iter().map(|it| length(self, *it))).into_iter();
+            for reads in queues.iter().flat_map(|it| self.reads_in(*it)) {
+                due.extend(reads.iter().take(END).chain(reads.iter().rev().take(END)));
+            }
+            count += due.len();
+            std::mem::take(&mut due).into_iter().for_each(|id| look(self, id));
+            queues.retain(|it| Some(length(self, *it) + END) <= lengths.next());
+            have_left |= !queues.is_empty();
+        }
+        if have_left {
+            // Some took the room of those that ended, before their own turn came.
+            self.sent().difference(&sent).for_each(|id| look(self, *id));
+        }
+        count
+    }
+
+    fn sent(&self) -> BTreeSet<ReadId> {
+        self.pool.all().flat_map(|(_, it)| &it.requests).map(|it| it.read).collect()
+    }
+
+    /// Those in which reads wait, but for the lanes that `is_skipped` names.
+    fn queues(&self, is_skipped: impl Fn(&Lane) -> bool) -> Vec<Queue> {
+        let mut queues = Vec::new();
+        for (cap, leaf) in &self.leaves {
+            let lanes = leaf.lanes.iter().filter(|it| it.waiting() > 0 && !is_skipped(it));
+            queues.extend(lanes.map(|it| (*cap, Some(it.peer))));
+            queues.extend((!leaf.stranded.is_empty()).then_some((*cap, None)));
+        }
+        queues
+    }
+
+    fn reads_in(&self, (cap, peer): Queue) -> impl Iterator<Item = &BTreeSet<ReadId>> {
+        let leaf = &self.leaves[&cap];
+        let lane = peer.and_then(|it| leaf.lane(it)).into_iter().flat_map(Lane::queued);
+        lane.chain(peer.is_none().then_some(&leaf.stranded))
     }
 
     /// The prompt reads that have waited too long in a backlog that keeps growing.
     fn stale(&self, now: Instant) -> Vec<ReadId> {
         let overloaded = self.leaves.values().filter(|it| it.growth.is_overloaded);
-        let backlogs = overloaded.flat_map(|it| &it.lanes).flat_map(|it| &it.backlog);
+        let backlogs = overloaded.flat_map(|it| &it.lanes).flat_map(|it| &it.gates);
         let is_stale = |id: &&ReadId| now >= self.reads[*id].since + MAX_QUEUED;
         backlogs.flat_map(|it| it.prompt.iter().take_while(is_stale)).copied().collect()
     }
@@ -100,23 +157,16 @@ impl<R: Clone> Scheduler<R> {
     /// A prompt read that newer ones have passed for all of its time joins the patient ones, so none starves.
     fn promote_passed_over(&mut self, now: Instant) {
         let lanes = self.leaves.values_mut().flat_map(|it| &mut it.lanes);
-        for backlog in lanes.flat_map(|it| &mut it.backlog) {
+        for backlog in lanes.flat_map(|it| &mut it.gates) {
             while backlog.prompt.first().is_some_and(|id| now >= self.reads[id].first_deadline) {
                 backlog.patient.extend(backlog.prompt.pop_first());
             }
         }
     }
 
-    fn progress_at(&self, cap: CapId, peer: PeerId) -> Option<Instant> {
-        self.leaves.get(&cap)?.lane(peer)?.progress_at
-    }
-
     /// The lanes in which reads wait.
-    fn backlogs(&self) -> BTreeSet<(CapId, PeerId)> {
-        let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
-            leaf.lanes.iter().filter(|it| it.waiting() > 0).map(|it| (*cap, it.peer))
-        });
-        lanes.collect()
+    fn backlogs(&self) -> Vec<(CapId, PeerId)> {
+        self.queues(|_| false).into_iter().filter_map(|(cap, peer)| Some((cap, peer?))).collect()
     }
 
     /// Sends, moves or withdraws the read if that is due.
@@ -187,7 +237,8 @@ impl<R: Clone> Scheduler<R> {
         if lane.progress_at.is_some_and(|at| now < at + SECOND_OPINION) {
             return;
         }
-        let (backlog, spares_until) = (Vec::from_iter(lane.queued()), read.spares_until);
+        let (backlog, spares_until) =
+            (BTreeSet::from_iter(lane.queued().flatten().copied()), read.spares_until);
         for id in backlog {
             let Some(read) = self.reads.get_mut(&id) else { continue };
             if read.wanted.manner != Manner::Test && read.wanted.candidates.len() > 1 {
@@ -231,7 +282,7 @@ impl<R: Clone> Scheduler<R> {
     fn level_backlogs(&mut self, now: Instant) {
         for (cap, peer) in self.backlogs() {
             for class in 0..2 {
-                let newest = |it: &Self| it.leaves[&cap].lane(peer)?.backlog[class].newest();
+                let newest = |it: &Self| it.leaves[&cap].lane(peer)?.gates[class].newest();
                 // Only a peer with room takes one, or overload would pass whole backlogs to and fro.
                 while let Some(id) = newest(self) {
                     self.place_again(id, now);
@@ -309,7 +360,7 @@ impl<R: Clone> Scheduler<R> {
             Place::Judged => None,
             _ if read.has_expired(now) || is_in_vain => Some(Event::Expired),
             Place::Queued(_) => None,
-            _ => (!is_in_order && self.ticks.is_multiple_of(2)).then_some(Event::Troubled),
+            _ => (!is_in_order && id.0 % 2 == self.ticks % 2).then_some(Event::Troubled),
         }
     }
 }
