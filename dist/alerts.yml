@@ -77,3 +77,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Files on {{ $labels.instance }} are missing or changed. `countdown status` there names them."
+      - alert: CountdownPeerDiskHangs
+        expr: countdown_peer_disk_wait_seconds > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A disk of {{ $labels.instance }} does not answer. Its readers go to other copies, where there are any."
+      - alert: CountdownMirrorBehind
+        expr: countdown_peer_failing_copies > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot bring a copy up to date. `countdown mirror list` says why."

@@ -133,6 +133,7 @@ pub fn of_peer(
     cache: &CacheStats,
     withdrawn_files: Option<usize>,
     relays: usize,
+    failing_copies: usize,
 ) -> String {
     let figures = json!({
         "served_total": stats.served,
@@ -154,6 +155,8 @@ pub fn of_peer(
         "connections": stats.connections,
         "units_held": stats.holding,
         "merging": stats.merging,
+        "disk_wait_seconds": stats.disk_wait_ms as f64 / 1e3,
+        "failing_copies": failing_copies,
         "withdrawn_files": withdrawn_files,
         "cache_answered_total": cache.answered,
         "cache_misses_total": cache.misses,

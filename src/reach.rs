@@ -23,6 +23,7 @@ const SHORTCUT_LIMIT: Duration = Duration::from_millis(1_500);
 /// What a peer said to a ping.
 pub struct Pong {
     pub cut_off: bool,
+    pub disk_hangs: bool,
     pub release: countdown_model::Release,
     connection: Connection,
 }
@@ -66,7 +67,9 @@ pub async fn ping(group: &Group, device: DeviceId, ways: &Ways) -> Option<Pong> 
         let mut connection = group.network().dial(&endpoint).await.ok()?;
         connection.writer.send(&ToPeer::Ping).await.ok()?;
         match connection.reader.message().await.ok()? {
-            FromPeer::Pong { cut_off, release, .. } => Some(Pong { cut_off, release, connection }),
+            FromPeer::Pong { cut_off, release, disk_hangs, .. } => {
+                Some(Pong { cut_off, disk_hangs, release, connection })
+            }
             _ => None,
         }
     };

@@ -144,15 +144,20 @@ impl Serve {
             let page = async || {
                 // It reads the withdrawn files again, and their disk may hang.
                 let library = library.clone();
-                let withdrawn = spawn_blocking(move || Some(library.problems().ok()?.len())).await;
+                let count = || spawn_blocking(move || Some(library.problems().ok()?.len()));
+                let withdrawn = OptionFuture::from((!peer.disk_hangs()).then(count)).await;
                 metrics::of_peer(
                     &peer.stats(),
                     &on_demand.stats(),
-                    withdrawn.ok().flatten(),
+                    withdrawn.and_then(|it| it.ok()?),
                     standby.relays(),
+                    replicator.failures().len(),
                 )
             };
-            let health = async || group.check_health().await.map_err(|why| why.to_string());
+            let health = async || {
+                check_disks(&peer, &replicator)?;
+                group.check_health().await.map_err(|why| why.to_string())
+            };
             let nudged = async || {
                 peer.nudged().await;
                 on_demand.nudge();
@@ -182,6 +187,17 @@ impl Serve {
         let logged = OptionFuture::from(read_log.map(ReadLog::close)).await;
         result.and(last).and(logged.unwrap_or(Ok(())))
     }
+}
+
+/// The monitoring port shows no names, so it leaves those to other tools.
+fn check_disks(peer: &Peer, replicator: &Replicator) -> Result<(), String> {
+    if peer.disk_hangs() {
+        return Err("a disk does not answer its reads".into());
+    }
+    if replicator.failures().iter().any(|it| matches!(it, Refusal::LocalFault(_))) {
+        return Err("it cannot store a copy; `countdown mirror list` says why".into());
+    }
+    Ok(())
 }
 
 /// A peer cannot tell who can dial it, so it also stands by at a relay, unless it was told to keep

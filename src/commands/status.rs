@@ -92,6 +92,8 @@ enum PeerState {
     Unreachable,
     /// It answers, but cannot reach the grantors, so it gets no units.
     CutOff,
+    /// It answers, but some read has waited for one of its disks for seconds.
+    DiskHangs,
     Serving,
     Stopped,
     NotProbed,
@@ -307,6 +309,7 @@ async fn probe(group: &Group, peer: &DeviceView) -> (PeerState, Option<Pong>) {
     }
     match reach::ping(group, peer.id, &ways).await {
         Some(pong) if pong.cut_off => (PeerState::CutOff, Some(pong)),
+        Some(pong) if pong.disk_hangs => (PeerState::DiskHangs, Some(pong)),
         Some(pong) => (PeerState::Serving, Some(pong)),
         None => (PeerState::Silent, None),
     }

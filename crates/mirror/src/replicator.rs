@@ -11,6 +11,7 @@ use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_on_demand::OnDemand;
 use countdown_wire::Home;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -42,6 +43,8 @@ pub struct Replicator {
     pub(crate) permits: Permits,
     pub(crate) copying: CopyTurns,
     pub(crate) pace: Arc<CopyPace>,
+    /// Why the last attempt at each copy failed, if it did.
+    failures: Arc<Mutex<BTreeMap<Name, Refusal>>>,
 }
 
 /// How many files of an appointment a peer has.
@@ -62,8 +65,8 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        let (stand_in, permits, copying, pace) = Default::default();
-        Self { client, library, home, stand_in, permits, copying, pace }
+        let (stand_in, permits, copying, pace, failures) = Default::default();
+        Self { client, library, home, stand_in, permits, copying, pace, failures }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
@@ -74,6 +77,11 @@ impl Replicator {
     /// Has all its copies together take no more than so many bytes a second, if there is a `limit`.
     pub fn at_most(self, limit: Option<u64>) -> Self {
         Self { pace: Arc::new(CopyPace::new(limit)), ..self }
+    }
+
+    /// Why each copy that is behind could not be brought up to date.
+    pub fn failures(&self) -> Vec<Refusal> {
+        self.failures.lock().values().cloned().collect()
     }
 
     /// Keeps every copy whole and up to date, for ever. It looks at the ledger now, each time that
@@ -196,6 +204,7 @@ impl Replicator {
         }
         let mirrored: BTreeSet<_> = appointments.iter().map(|it| &it.share).collect();
         copies.retain(|share, copy| copy.is_busy() || mirrored.contains(share));
+        self.failures.lock().retain(|share, _| mirrored.contains(share));
     }
 
     /// Makes one attempt at a copy.
@@ -233,6 +242,10 @@ impl Replicator {
             biased;
             result = attempt.run(moved_on) => result,
             _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, attempt.ended(false)),
+        };
+        match &result {
+            Ok(()) => self.failures.lock().remove(&share),
+            Err(refusal) => self.failures.lock().insert(share.clone(), refusal.clone()),
         };
         match &result {
             Ok(()) => tracing::info!(%share, %version, "mirrored"),

@@ -42,7 +42,7 @@ pub enum ToPeer {
     /// The holder will take its next request nowhere else. So a mirror whose sources seem silent
     /// waits for the end of its fetch, and does not send the holder away.
     Insist,
-    /// Replies to this leaf wait in a queue, and so do pongs. Free, and answered by [`FromPeer::Rivals`].
+    /// Replies to this leaf wait in some queue, and not for units or fetches. Free, and answered by [`FromPeer::Rivals`].
     Late { cap: CapId },
 }
 
@@ -122,11 +122,16 @@ pub enum FromPeer {
         /// A read on this connection waits for something that the peer had to fetch.
         is_fetching: bool,
         release: crate::Release,
+        /// For operators: some read has waited for a disk for seconds.
+        disk_hangs: bool,
     },
     /// The peer is about to close this connection.
     Closing(Refusal),
     /// Like `Served`, from a mirror that first had to fetch something.
     Fetched { id: u64, units: Units, waits: Waits },
-    /// How many leaves find this peer's replies late, if most of its readers do. Otherwise 1.
-    Rivals(u8),
+    /// How many leaves share the queue in which the replies to `cap` wait. 1 if that is not the peer's.
+    Rivals { cap: CapId, leaves: u8 },
+    /// The request waits for a disk that does not answer. It is still served if the disk does, and a
+    /// cancellation is answered at once. Only a holder that has sent a ping is told.
+    Stalled { id: u64 },
 }

@@ -1,15 +1,18 @@
 //! Answers that have to wait for a disk.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_content::{Source, Unserved, Wait};
+use countdown_host::disk_queue::Queued;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, ShareId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::Instant;
 
 /// One for the file's stored tree, one for its bytes, and one to spare.
 const RETRIES: usize = 3;
@@ -18,18 +21,54 @@ const COMMON_THREADS: usize = 256;
 /// Those that each share has beside them.
 const OWN_THREADS: usize = 8;
 
-/// Shares out the threads that wait for disks, so that a share whose disk hangs leaves some to the others.
+/// Once a read has been at its disk for this long, the share's readers are better off at another copy.
+const STALL: Duration = Duration::from_millis(500);
+/// After this long, operators are told too.
+const HANG: Duration = Duration::from_secs(5);
+
+/// Shares out the threads that wait for disks, so that a share whose disk hangs leaves some to the
+/// others. It also sees how long they have waited.
 pub struct Threads {
     common: Arc<Semaphore>,
     own: Mutex<HashMap<ShareId, Arc<Semaphore>>>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+/// The calls that have a thread, by their numbers, so that the oldest is first.
+#[derive(Default)]
+struct Calls {
+    open: BTreeMap<u64, (Instant, ShareId)>,
+    count: u64,
+}
+
+/// One call's hold on a thread.
+struct Thread {
+    calls: Arc<Mutex<Calls>>,
+    number: u64,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Threads {
     pub fn new() -> Self {
-        Self { common: Arc::new(Semaphore::new(COMMON_THREADS)), own: Mutex::default() }
+        let common = Arc::new(Semaphore::new(COMMON_THREADS));
+        Self { common, own: Mutex::default(), calls: Arc::default() }
     }
 
-    async fn take(&self, share: ShareId) -> OwnedSemaphorePermit {
+    pub fn is_stalled(&self, share: ShareId) -> bool {
+        let calls = self.calls.lock();
+        calls.open.values().take_while(|it| it.0.elapsed() >= STALL).any(|it| it.1 == share)
+    }
+
+    /// How long the oldest read of any share has been at its disk.
+    pub fn longest_wait(&self) -> Duration {
+        self.calls.lock().open.values().next().map_or(Duration::ZERO, |it| it.0.elapsed())
+    }
+
+    pub fn hangs(&self) -> bool {
+        self.longest_wait() >= HANG
+    }
+
+    async fn take(&self, share: ShareId) -> Thread {
         let new = || Arc::new(Semaphore::new(OWN_THREADS));
         let own = self.own.lock().entry(share).or_insert_with(new).clone();
         let taken = tokio::select! {
@@ -37,7 +76,17 @@ impl Threads {
             taken = own.acquire_owned() => taken,
             taken = self.common.clone().acquire_owned() => taken,
         };
-        taken.expect("neither is ever closed")
+        let Calls { open, count } = &mut *self.calls.lock();
+        *count += 1;
+        open.insert(*count, (Instant::now(), share));
+        let _permit = taken.expect("neither is ever closed");
+        Thread { calls: self.calls.clone(), number: *count, _permit }
+    }
+}
+
+impl Drop for Thread {
+    fn drop(&mut self) {
+        self.calls.lock().open.remove(&self.number);
     }
 }
 
@@ -52,6 +101,7 @@ pub async fn answer(
     terms: &Terms,
     operation: Operation,
     first: Unserved,
+    queued: Queued,
 ) -> Result<Vec<u8>, Unserved> {
     let attempt = move |terms: &Terms, wait| {
         let mut body = Vec::new();
@@ -65,8 +115,13 @@ pub async fn answer(
             answered => return answered,
         }
     }
-    let (_thread, terms) = (threads.take(terms.share).await, terms.clone());
-    spawn_blocking(move || attempt(&terms, Wait::Yes)).await.unwrap_or(Err(Unserved::WouldBlock))
+    let (thread, terms) = (threads.take(terms.share).await, terms.clone());
+    let blocking = spawn_blocking(move || {
+        // The call goes on when nobody waits for it any more.
+        let _held = (thread, queued);
+        attempt(&terms, Wait::Yes)
+    });
+    blocking.await.unwrap_or(Err(Unserved::WouldBlock))
 }
 
 #[cfg(test)]
@@ -123,6 +178,7 @@ mod tests {
             &terms,
             Operation::Manifest { offset: 0 },
             Unserved::Loading,
+            Queued::new(0),
         )
         .await
         .unwrap()
@@ -163,6 +219,24 @@ mod tests {
         let sound = read_share(&threads, 0, Arc::new(ColdDisk::default()));
         tokio::time::timeout(std::time::Duration::from_secs(60), sound).await.unwrap();
         assert!(!started.iter().any(|read| read.is_finished()));
+    }
+
+    #[tokio::test]
+    async fn a_share_is_stalled_for_as_long_as_its_disk_hangs_also_if_the_reader_has_left() {
+        let (threads, hung) = (Arc::new(Threads::new()), Arc::new(ColdDisk::default()));
+        let hanging = hung.0.write().await;
+        let (shared, disk) = (threads.clone(), hung.clone());
+        let read = tokio::spawn(async move { read_share(&shared, 1, disk).await });
+        let until = async |is_stalled| {
+            while threads.is_stalled(1) != is_stalled {
+                tokio::time::sleep(STALL / 50).await;
+            }
+        };
+        until(true).await;
+        read.abort();
+        assert!(read.await.is_err() && threads.longest_wait() >= STALL && !threads.is_stalled(0));
+        drop(hanging);
+        until(false).await;
     }
 
     #[tokio::test]

@@ -5,7 +5,6 @@ use std::pin::pin;
 use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
 use countdown_content::Unserved;
 use countdown_model::Refusal;
-use countdown_model::refill::Terms;
 use countdown_wire::{RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
@@ -13,7 +12,6 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::named_versions::NamedVersions;
 use crate::removals::Removals;
-use crate::session::Request;
 
 /// A read that waits for a unit: where it is kept, and whom to tell.
 pub struct Waiter {
@@ -29,9 +27,7 @@ pub enum Mail {
     },
     /// A reply that had to come from the disk.
     Loaded {
-        request: Box<Request>,
-        unit: Unit,
-        followed: Option<Box<Terms>>,
+        number: u64,
         body: Result<Vec<u8>, Unserved>,
     },
 }
@@ -40,7 +36,7 @@ impl Mail {
     pub fn into_unit(self) -> Option<Unit> {
         match self {
             Self::Taken { taken, .. } => taken.ok(),
-            Self::Loaded { unit, .. } => Some(unit),
+            Self::Loaded { .. } => None,
         }
     }
 }

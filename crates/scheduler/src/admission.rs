@@ -1,8 +1,9 @@
 //! How many of a leaf's reads a peer gets at once, and the order in which the rest leave.
 //!
 //! A request that waits in a peer's queue is served no sooner than one that waits here, where it can
-//! still be moved, passed or refused for free. So a gate opens while replies are prompt, and closes
-//! while they are not. `journal/admission.md` has the designs and their figures.
+//! still be moved, passed or refused for free. So a leaf keeps open only what the peer serves in a short
+//! time, or a window's worth if that is more. While the peer lags, its readers divide one such window
+//! between them. `journal/admission.md` has the designs and their figures.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -10,17 +11,30 @@ use std::time::{Duration, Instant};
 use countdown_model::limits::READS_IN_FLIGHT;
 
 use crate::read::ReadId;
-use crate::timing::{MAX_BACKLOG, MAX_QUEUED, TICK};
+use crate::timing::{CROWDED, MAX_BACKLOG, MAX_QUEUED, PEER_QUEUE, PING_AFTER, TICK};
+
+/// The requests that a leaf may have open however slow its replies are, as its path may be at fault.
+pub const OPEN_READS: usize = 64;
+
+/// How a peer's queue looks to one reader.
+pub struct Load {
+    /// The round trip with empty queues.
+    pub path: Duration,
+    /// What answers take beyond that. Waits for units and fetches do not count.
+    pub lag: Duration,
+    /// How many leaves share the queue, if the peer has lately said. See [`crate::Crowd`].
+    pub rivals: Option<usize>,
+    /// The reader's own process is short of processor time.
+    pub is_starved: bool,
+}
 
 /// One leaf's short reads at one peer, or its long ones. The two never wait for each other.
 #[derive(Default)]
 pub struct Gate {
     pub open: usize,
     pub open_bytes: u64,
-    /// How many may be open.
-    limit: f64,
-    /// The replies in the span that began then.
-    served: Option<(Instant, u32)>,
+    /// The replies in the last span of [`CROWDED`], and in the one that began then.
+    served: ([u32; 2], Option<Instant>),
     /// The reads that wait unsent, by their manner.
     pub prompt: BTreeSet<ReadId>,
     pub patient: BTreeSet<ReadId>,
@@ -44,33 +58,54 @@ pub struct Growth {
     pub is_overloaded: bool,
 }
 
+impl Load {
+    /// Whether the peer should be asked for its rivals.
+    pub fn lags(&self) -> bool {
+        self.lag > PING_AFTER
+    }
+
+    /// A leaf's part of its window at each of its `homes`. It falls as soon as the peer lags, since the
+    /// peer's word of its rivals must come through the same queue.
+    fn least_open(&self, homes: u8) -> usize {
+        let ample = OPEN_READS / usize::from(homes);
+        let by_lag = ample as f64 * PING_AFTER.div_duration_f64(self.lag).powi(2);
+        let share = OPEN_READS / self.rivals.unwrap_or(OPEN_READS).max(1);
+        (by_lag as usize).max(share).clamp(1, ample)
+    }
+
+    /// The wait at the peer to aim for.
+    fn target(&self) -> Duration {
+        match self.rivals {
+            Some(2..) if self.lags() => PEER_QUEUE / 2,
+            // The queue is the reader's own, and fewer requests would only make it fall behind.
+            _ if self.is_starved => CROWDED,
+            _ => PEER_QUEUE,
+        }
+    }
+}
+
 impl Gate {
-    pub fn has_room(&self, least: usize) -> bool {
-        self.open < least.max(self.limit as usize)
+    /// How many requests may be open.
+    pub fn limit(&self, load: &Load, homes: u8, now: Instant) -> usize {
+        let spans = (load.path + load.target()).div_duration_f64(CROWDED);
+        let by_rate = f64::from(self.lately_served(now)) * spans;
+        READS_IN_FLIGHT.min(by_rate as usize).max(load.least_open(homes))
     }
 
-    /// A reply has taken `delay` beyond its path's round trip. In a round trip the limit at most
-    /// doubles or halves, toward the `target`. It also gains one read, so that rivals come to equal shares.
-    pub fn on_served(&mut self, delay: Duration, target: Duration, least: usize) {
-        let slack = (target.as_secs_f64() - delay.as_secs_f64()) / target.max(delay).as_secs_f64();
-        self.limit = self.limit.max(least as f64);
-        if slack < 0.0 {
-            self.limit = self.limit.min(2.0 * self.open as f64) + slack / 2.0 + 1.0 / self.limit;
-        } else if self.waiting() > 0 {
-            self.limit = (self.limit + slack).min(READS_IN_FLIGHT as f64);
+    pub fn on_served(&mut self, now: Instant) {
+        if self.served.1.is_none_or(|at| now >= at + CROWDED) {
+            self.served = ([self.lately_served(now), 0], Some(now));
         }
+        self.served.0[1] += 1;
     }
 
-    pub fn count_served(&mut self, time: Duration, now: Instant) {
-        let (began, served) = self.served.get_or_insert((now, 0));
-        let span = now - *began;
-        if span >= Duration::from_millis(knob!("SPAN", 250)) {
-            self.limit = (f64::from(*served) * time.div_duration_f64(span)
-                + knob!("PLUS", 100) as f64 / 100.0)
-                .min(1024.0);
-            (*began, *served) = (now, 0);
+    /// The replies of the last whole span, or of the present one if those are already more.
+    fn lately_served(&self, now: Instant) -> u32 {
+        match self.served {
+            ([last, this], Some(at)) if now < at + CROWDED => last.max(this),
+            ([_, this], Some(at)) if now < at + 2 * CROWDED => this,
+            _ => 0,
         }
-        *served += 1;
     }
 
     pub fn waiting(&self) -> usize {

@@ -263,8 +263,9 @@ impl<'a, R> Choice<'a, R> {
             });
             soonest.map(|(_, peer)| peer)
         };
+        let has_backlog = |peer| self.lane(peer).is_some_and(|it| it.waiting() > 0);
         // While fetches are slow, a second home would only add to them.
-        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK;
+        let fetches_are_slow = !self.leaf.is_warm() && self.leaf.miss.at(self.now) > TICK;
         match among(if is_download {
             MAX_HOMES
         } else if fetches_are_slow {
@@ -274,6 +275,12 @@ impl<'a, R> Choice<'a, R> {
         })? {
             // Far from the grantors, a leaf needs the units of all its homes.
             home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
+            // No home stands idle while hits wait unsent at another.
+            home if self.leaf.is_warm() && has_backlog(home) => {
+                let is_free =
+                    |it: &PeerId| !has_backlog(*it) && !self.pool.load(*it, self.now).lags();
+                ready.clone().find(is_free).or(Some(home))
+            }
             home => Some(home),
         }
     }

@@ -221,6 +221,11 @@ impl<R> Connection<R> {
         })
     }
 
+    /// The read that a request is for, unless the peer made the id up.
+    pub fn read_of(&self, id: u64) -> Option<ReadId> {
+        Some(self.requests[self.position(id)?].read)
+    }
+
     fn position(&self, id: u64) -> Option<usize> {
         self.requests.binary_search_by_key(&id, |it| it.id).ok()
     }

@@ -16,6 +16,8 @@ const BUSY_READS: u32 = 24;
 /// A leaf that comes back to a peer within this many reads is using several peers at once. That peer
 /// is then kept for twice as many, or each read would wait for a refill.
 const INTERLEAVED_READS: u64 = 4;
+/// After this many hits in a row, misses are too rare to decide where a leaf reads.
+const WARM_HITS: u64 = 64;
 
 #[derive(Default)]
 pub struct Leaf {
@@ -29,6 +31,8 @@ pub struct Leaf {
     pub miss: Wait,
     /// A bit for each of its latest replies: whether that waited for a unit.
     pub waited_for_units: u128,
+    /// The reads that were served since the last that waited for a fetch.
+    pub hits_in_a_row: u64,
     pub growth: Growth,
     /// Its reads that no peer can be asked for.
     pub stranded: BTreeSet<ReadId>,
@@ -108,6 +112,10 @@ impl Leaf {
         let mut used = self.lanes.iter().filter(|it| it.reads() > 0).peekable();
         used.peek().is_some()
             && used.all(|it| said_at(it).is_some() || was_just_said && is_quiet(it))
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.hits_in_a_row >= WARM_HITS
     }
 
     pub fn is_busy(&self) -> bool {

@@ -10,17 +10,7 @@
 //! 3. A repeat may cost a unit. So a request that was sent moves only when its peer has given it back,
 //!    has made no progress for seconds, or is silent while another answers.
 //!
-//! `journal/one-scheduler.md` has the reasons and the measurements.
-
-/// A trial's setting: the variable `T_NAME`.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("T_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
+//! `journal/one-scheduler.md` and `journal/admission.md` have the reasons and the measurements.
 
 mod admission;
 mod choice;

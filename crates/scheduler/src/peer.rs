@@ -76,7 +76,7 @@ pub struct Peer {
     pub progress_at: Option<Instant>,
     /// When it last served a short read.
     pub short_at: Option<Instant>,
-    /// When it last said how many leaves find its replies late, and that number.
+    /// When it last said how many leaves share its queue, and that number.
     pub rivals: Option<(Instant, usize)>,
 }
 
@@ -136,7 +136,10 @@ impl Peer {
 
     /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
     pub fn sample_lag(&mut self, took: Duration, is_exact: bool, now: Instant) {
-        if is_exact || took < self.lag.at(now) {
+        // One prompt answer shows that no queue stands there, and that the peer had only stalled.
+        if took < self.round_trip.unwrap_or_default() + PING_AFTER {
+            self.lag = Wait::default();
+        } else if is_exact || took < self.lag.at(now) {
             self.lag.sample(took, now);
         }
     }
@@ -220,11 +223,6 @@ impl Peer {
 
     pub fn has_served_within(&self, time: Duration, now: Instant) -> bool {
         self.progress_at.is_some_and(|at| now < at + time)
-    }
-
-    /// How many leaves share a queue there that most of its readers wait in.
-    pub fn rivals(&self, now: Instant) -> Option<usize> {
-        self.rivals.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, count)| count.max(1))
     }
 }
 

@@ -7,6 +7,7 @@ use countdown_model::DeviceId;
 use countdown_model::distance::SITE;
 use countdown_model::read::ToPeer;
 
+use crate::admission::Load;
 use crate::connection::{Connection, ConnectionId, Purpose};
 use crate::peer::{Fault, Peer, PeerId, Standing};
 use crate::read::Event;
@@ -101,10 +102,16 @@ impl<R> Pool<R> {
         Some(self[peer].pace.bytes_in(time)? * apart)
     }
 
-    /// How long answers wait on the way from `peer`, beyond a round trip. Waits for units and fetches do not count.
-    pub fn queue(&self, peer: PeerId, now: Instant) -> Duration {
-        let lag = self[peer].lag.at(now).max(self.quiet(peer, now).1);
-        lag.saturating_sub(self[peer].round_trip.unwrap_or_default())
+    /// What admission needs to know of `id`.
+    pub fn load(&self, id: PeerId, now: Instant) -> Load {
+        let (peer, pinged_for) = (&self[id], self.quiet(id, now).1);
+        let path = peer.round_trip.unwrap_or_default();
+        Load {
+            path,
+            lag: peer.lag.at(now).max(pinged_for).saturating_sub(path),
+            rivals: peer.rivals.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, count)| count),
+            is_starved: self.is_starved(now),
+        }
     }
 
     /// Whether this process has lately been short of processor time.
@@ -272,10 +279,6 @@ impl<R> Pool<R> {
         let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
         // A handshake takes two round trips.
         let on_its_way = 2 * self[id.peer].site.distance();
-        // In an overloaded peer's queue a ping only adds to the load, and a move adds to another's.
-        let queue = self[id.peer].lag.at(now)
-            * knob!("GRACE", 1) as u32
-            * u32::from(self[id.peer].rivals(now) > Some(1));
         let connection = self.get_mut(id).filter(|it| !it.is_spent())?;
         let close_at =
             Some(connection.idle_since().unwrap_or(now) + IDLE).filter(|at| now < *at)?;
@@ -284,7 +287,7 @@ impl<R> Pool<R> {
             (true, Some(timer)) => {
                 // The peer's other connections may have had the link meanwhile.
                 let others = heard_at.map(|at| timer.quiet(now).0.saturating_sub(now - at));
-                timer.judge(queue, patience + others.unwrap_or_default().min(MAX_STALL), now)
+                timer.judge(patience + others.unwrap_or_default().min(MAX_STALL), now)
             }
             (_, None) if connection.purpose == Purpose::Main => {
                 match connection.dialed_at + on_its_way + patience {

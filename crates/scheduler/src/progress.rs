@@ -57,6 +57,8 @@ pub struct Attempt {
     pub id: u64,
     pub at: Instant,
     pub is_overdue: bool,
+    /// Its peer has said that it waits for a disk that does not answer.
+    pub is_stalled: bool,
     /// Cancelled while its peer still answers, so the reply will say whether it cost a unit.
     pub is_withdrawn: bool,
 }
@@ -126,9 +128,9 @@ impl<R> Read<R> {
             Place::Queued(peer) => {
                 !pool[peer].is_cut_off && pool[peer].standing(now) < Standing::Silent
             }
-            Place::Sent(Attempt { connection, is_overdue, .. }) => {
+            Place::Sent(Attempt { connection, is_overdue, is_stalled, .. }) => {
                 let speaks = pool.get(connection).is_some_and(|it| it.silent_since.is_none());
-                speaks && !is_overdue && !pool[connection.peer].is_cut_off
+                speaks && !is_overdue && !is_stalled && !pool[connection.peer].is_cut_off
             }
         }
     }
@@ -146,7 +148,10 @@ impl<R> Read<R> {
 
     /// The last chance makes up for time lost at a peer that hangs. A read that no peer will take has none.
     pub fn has_expired(&self, now: Instant) -> bool {
-        let is_turned_away = matches!(self.place, Place::Stranded) && !self.was_overdue;
+        // One that is asking again just now is no better off.
+        let was_refused = self.failed.iter().any(|it| it.1.is_some_and(|at| now < at + MAX_STALL));
+        let is_turned_away =
+            (matches!(self.place, Place::Stranded) || was_refused) && !self.was_overdue;
         now >= if is_turned_away { self.plain_deadline } else { self.wanted.deadline }
     }
 

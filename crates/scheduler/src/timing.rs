@@ -18,7 +18,7 @@ pub const TICK: Duration = Duration::from_millis(50);
 pub const RETRY: Duration = TICK.saturating_mul(2);
 /// How often a busy connection's round trip is measured.
 pub const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(4);
-/// The delay at a peer that admission aims for. So an overloaded one answers in time.
+/// A peer may have as many of a leaf's requests as it serves in this time, or half that among rivals. So an overloaded one answers in time.
 pub const PEER_QUEUE: Duration = TICK.saturating_mul(2);
 /// A peer counts its late readers over spans of this length. Each repeats its word after a [`RETRY`].
 pub const CROWD_SPAN: Duration = RETRY.saturating_mul(3);

@@ -22,12 +22,17 @@ enum Message {
     Handshake,
     Reply(u64),
     Pong,
-    Rivals(u8),
+    Rivals(CapId, u8),
 }
 
 #[derive(Default)]
 struct Peer {
     crowd: Crowd,
+    /// The part of its time in which its host does not run it, in stalls of 20 to 200 ms.
+    stolen_pct: u64,
+    stalled_until_ms: u64,
+    /// What a reply costs it.
+    reply_us: u64,
     /// Each with the microsecond in which it arrives, and its job.
     queue: VecDeque<(u64, usize, ConnectionId, Message)>,
 }
@@ -40,6 +45,10 @@ struct Job {
     leaves: u64,
     /// Its part of the load.
     weight: u64,
+    /// How long its answers queue on its own path, after they have left the peer.
+    delay_ms: u64,
+    /// With the millisecond in which each arrives.
+    coming: VecDeque<(u64, ConnectionId, Message)>,
 }
 
 struct Read {
@@ -53,7 +62,6 @@ struct Farm {
     peers: Vec<Peer>,
     jobs: Vec<Job>,
     reads: Vec<Read>,
-    requests: usize,
     start: Instant,
     ms: u64,
     noise: u64,
@@ -68,13 +76,20 @@ impl Farm {
             let mut candidates = Vec::from_iter(peers.map(candidate));
             candidates.rotate_left(index % PEERS);
             let (candidates, checks) = (candidates.into(), BTreeMap::new());
-            Job { scheduler, candidates, checks, leaves: 1, weight: 1 }
+            Job {
+                scheduler,
+                candidates,
+                checks,
+                leaves: 1,
+                weight: 1,
+                delay_ms: 0,
+                coming: VecDeque::new(),
+            }
         };
         Self {
-            peers: (0..PEERS).map(|_| Peer::default()).collect(),
+            peers: (0..PEERS).map(|_| Peer { reply_us: REPLY_US, ..Peer::default() }).collect(),
             jobs: (0..jobs).map(job).collect(),
             reads: Vec::new(),
-            requests: 0,
             start: Instant::now(),
             ms: 0,
             noise: 1,
@@ -95,12 +110,28 @@ impl Farm {
         let weights: u64 = self.jobs.iter().map(|it| it.weight).sum();
         for _ in 0..for_ms {
             self.ms += 1;
+            for peer in 0..PEERS {
+                let (pct, stall_ms) = (self.peers[peer].stolen_pct, 20 + self.draw(180));
+                if self.ms >= self.peers[peer].stalled_until_ms
+                    && self.draw(110 * (100 - pct)) < pct
+                {
+                    self.peers[peer].stalled_until_ms = self.ms + stall_ms;
+                    self.peers[peer].queue.iter_mut().for_each(|it| it.0 += 1_000 * stall_ms);
+                }
+            }
             for job in 0..self.jobs.len() {
                 let (due, gap) = (rate * self.jobs[job].weight, 1_000 * BURST * weights);
                 (0..(due + self.draw(gap)) / gap).for_each(|_| self.burst(job));
                 self.run(job);
             }
-            (0..PEERS).for_each(|peer| self.deliver(peer));
+            for queue in self.peers.iter_mut().map(|it| &mut it.queue) {
+                while let Some((_, job, to, it)) = queue.pop_front_if(|it| it.0 <= 1_000 * self.ms)
+                {
+                    let job = &mut self.jobs[job];
+                    job.coming.push_back((self.ms + job.delay_ms, to, it));
+                }
+            }
+            (0..self.jobs.len()).for_each(|job| self.deliver(job));
         }
     }
 
@@ -128,8 +159,12 @@ impl Farm {
             scheduler.tick(now);
         }
         let send = |peer: &mut Peer, to, message| {
-            let free_at = peer.queue.back().map_or(0, |it| it.0).max(1_000 * self.ms);
-            let cost = if matches!(message, Message::Reply(_)) { REPLY_US } else { 10 };
+            let free_at = peer
+                .queue
+                .back()
+                .map_or(0, |it| it.0)
+                .max(1_000 * self.ms.max(peer.stalled_until_ms));
+            let cost = if matches!(message, Message::Reply(_)) { peer.reply_us } else { 10 };
             peer.queue.push_back((free_at + cost, job, to, message));
         };
         let mut due = BTreeSet::from_iter(checks.iter().filter(|it| now >= *it.1).map(|it| *it.0));
@@ -148,14 +183,13 @@ impl Farm {
             let peer = &mut self.peers[id.peer.0];
             scheduler.drain(id, now, |frame| match frame {
                 Frame::Request(request, _) => {
-                    self.requests += 1;
                     peer.crowd.on_reading(device, now);
                     send(peer, id, Message::Reply(request));
                 }
                 Frame::Message(ToPeer::Ping) => send(peer, id, Message::Pong),
                 Frame::Message(ToPeer::Late { cap }) => {
                     let rivals = peer.crowd.on_late(device, *cap, now);
-                    send(peer, id, Message::Rivals(rivals));
+                    send(peer, id, Message::Rivals(*cap, rivals));
                 }
                 Frame::Message(_) => {}
             });
@@ -164,16 +198,15 @@ impl Farm {
         }
     }
 
-    fn deliver(&mut self, peer: usize) {
-        let (now, queue) = (self.now(), &mut self.peers[peer].queue);
-        while let Some((_, job, to, message)) = queue.pop_front_if(|it| it.0 <= 1_000 * self.ms) {
-            let Job { scheduler, checks, .. } = &mut self.jobs[job];
+    fn deliver(&mut self, job: usize) {
+        let (now, Job { scheduler, checks, coming, .. }) = (self.now(), &mut self.jobs[job]);
+        while let Some((_, to, message)) = coming.pop_front_if(|it| it.0 <= self.ms) {
             checks.insert(to, now);
             scheduler.on_bytes(to, 1, true, now);
             match message {
                 Message::Handshake => scheduler.on_connected(to, false, now),
                 Message::Pong => scheduler.on_pong(to, false, false, now),
-                Message::Rivals(leaves) => scheduler.on_rivals(to, leaves.into(), now),
+                Message::Rivals(cap, leaves) => scheduler.on_rivals(to, cap, leaves.into(), now),
                 Message::Reply(request) => {
                     let units = Units { left: 16, waited: false };
                     let reply = Reply::Served { bytes: 1_000, units, was_fetched: false };
@@ -197,24 +230,58 @@ impl Farm {
 }
 
 #[test]
-fn trial() {
-    for (jobs, times) in [(6, 2), (30, 2), (100, 2), (100, 4)] {
+fn most_of_the_peak_is_served_in_time_by_few_busy_jobs_and_by_many_light_ones() {
+    for (jobs, times, least_pct) in
+        [(6, 2, 95), (6, 4, 95), (30, 2, 90), (100, 2, 65), (100, 4, 85)]
+    {
         let mut farm = Farm::new(jobs);
         farm.offer(2_000, PEAK * 7 / 10);
-        let mut queue = vec![];
-        for _ in 0..12 {
-            farm.offer(500, PEAK * times);
-            queue.push(farm.peers[0].queue.back().map_or(0, |it| it.0 / 1000 - farm.ms));
-        }
-        farm.offer(5_000, PEAK / 2);
-        let pct = (2..13).map(|s| {
-            let (q, all) = farm.in_time(|it| it.began_ms / 1000 == s);
-            100 * q / all.min(PEAK)
-        });
-        println!(
-            "{jobs}x{times}: {:?} dup {} queue {queue:?}",
-            Vec::from_iter(pct),
-            farm.requests - farm.reads.iter().filter(|it| it.wait_ms.is_some()).count()
-        );
+        farm.offer(4_500, PEAK * times);
+        let pct = 100 * farm.in_time(|it| (3_000..6_000).contains(&it.began_ms)).0 / (3 * PEAK);
+        assert!(pct >= least_pct, "{jobs} jobs at {times} times the peak: {pct}%");
+    }
+}
+
+#[test]
+fn the_leaves_of_one_process_are_a_crowd_too() {
+    let mut farm = Farm::new(1);
+    farm.jobs[0].leaves = 30;
+    farm.offer(2_000, PEAK * 7 / 10);
+    farm.offer(4_500, PEAK * 2);
+    let served = farm.in_time(|it| (3_000..6_000).contains(&it.began_ms)).0;
+    // They all have the same homes, which are half of the peers.
+    assert!(served >= 3 * PEAK / 2 * 85 / 100, "{served}");
+}
+
+#[test]
+fn a_job_within_its_share_is_in_time_beside_jobs_that_ask_for_far_more() {
+    let mut farm = Farm::new(12);
+    farm.jobs[6..].iter_mut().for_each(|it| it.weight = 40);
+    farm.offer(2_000, PEAK / 2);
+    farm.offer(4_500, PEAK * 4);
+    let (quick, all) = farm.in_time(|it| it.job < 6 && (3_000..6_000).contains(&it.began_ms));
+    assert!(1_000 * quick >= 995 * all, "{quick} of {all}");
+}
+
+#[test]
+fn a_job_whose_own_path_slows_down_is_not_taken_for_one_of_a_crowd() {
+    let mut farm = Farm::new(100);
+    farm.jobs[0].weight = 10;
+    farm.offer(2_000, PEAK / 2);
+    farm.jobs[0].delay_ms = 150;
+    farm.offer(5_000, PEAK / 2);
+    let (quick, all) = farm.in_time(|it| it.job == 0 && (4_000..6_000).contains(&it.began_ms));
+    assert!(100 * quick >= 99 * all, "{quick} of {all}");
+}
+
+#[test]
+fn peers_that_stall_and_are_not_full_build_up_no_backlog() {
+    for jobs in [12, 60] {
+        let mut farm = Farm::new(jobs);
+        farm.jobs.iter_mut().for_each(|it| it.delay_ms = 4);
+        farm.peers.iter_mut().for_each(|it| (it.stolen_pct, it.reply_us) = (30, 300));
+        farm.offer(10_000, 9_600);
+        let (quick, all) = farm.in_time(|it| (2_000..9_000).contains(&it.began_ms));
+        assert!(100 * quick >= 98 * all, "{jobs} jobs: {quick} of {all}");
     }
 }

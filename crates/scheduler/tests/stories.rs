@@ -26,6 +26,8 @@ struct Peer {
     is_frozen: bool,
     /// It answers only pings, as when its disk hangs.
     is_hung: bool,
+    /// It then says so of each request, and gives back those that are cancelled.
+    tells_of_hang: bool,
     is_relayed: bool,
     /// What its connections show.
     distance: Option<Duration>,
@@ -159,11 +161,13 @@ impl Reader {
         }
         for peer in &mut self.peers {
             for &to in &peer.connections {
+                let (mut late, mut stalled, mut cancelled) = (None, Vec::new(), Vec::new());
                 self.scheduler.check(to, now);
                 self.scheduler.drain(to, now, |frame| match frame {
                     Frame::Request(_, (_, UNFUNDED)) => {}
                     Frame::Request(id, (_, bytes)) => {
                         peer.requests += 1;
+                        stalled.extend((peer.is_hung && peer.tells_of_hang).then_some(id));
                         let request = (to, Some(id), *bytes, 0);
                         match self.delay_ms {
                             0 => peer.queue.push_back(request),
@@ -171,8 +175,22 @@ impl Reader {
                         }
                     }
                     Frame::Message(ToPeer::Ping) => peer.queue.push_back((to, None, 0, 0)),
+                    Frame::Message(ToPeer::Late { cap }) => late = Some(*cap),
+                    Frame::Message(ToPeer::Cancel { id }) if peer.tells_of_hang => {
+                        cancelled.push(*id)
+                    }
                     Frame::Message(hint) => peer.hints.push(hint.clone()),
                 });
+                stalled.into_iter().for_each(|id| self.scheduler.on_stalled(to, id, now));
+                for id in cancelled {
+                    peer.queue.retain(|it| it.1 != Some(id));
+                    let refusal = Refusal::Unavailable("cancelled".into());
+                    self.scheduler.on_reply(to, id, Reply::Refused(&refusal), now);
+                }
+                // `crowds.rs` has readers with rivals.
+                if let Some(cap) = late.filter(|_| !peer.is_frozen) {
+                    self.scheduler.on_rivals(to, cap, 1, now);
+                }
             }
             while let Some((_, request)) = peer.coming.pop_front_if(|it| it.0 <= self.ms) {
                 peer.queue.push_back(request);
@@ -523,6 +541,39 @@ fn a_backlog_loses_the_time_that_it_had_earned_once_the_window_is_held_elsewhere
 }
 
 #[test]
+fn a_backlog_that_had_got_on_earns_no_last_chance_once_every_peer_turns_it_away() {
+    let mut reader = Reader::new(1, Role::Copy, &[30, 1]);
+    reader.peers[1].refusal = Some(Refusal::NoMajority);
+    (0..300).for_each(|_| reader.read(Manner::Patient, 1_000, 0));
+    (0..3_000).for_each(|_| reader.step());
+    (reader.peers[0].service_ms, reader.peers[0].refusal) = (1, Some(Refusal::NoMajority));
+    reader.settle();
+    assert!((9_000..10_000).contains(&reader.ms), "{}", reader.ms);
+}
+
+#[test]
+fn a_rare_slow_fetch_does_not_keep_a_stream_of_hits_to_one_home() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[65; 3]);
+    reader.peers[0].fetches = true;
+    reader.work_through(1, 1, Manner::Prompt, 1_000);
+    reader.peers.iter_mut().for_each(|it| (it.service_ms, it.fetches) = (1, false));
+    let took = reader.work_through(600, 12, Manner::Prompt, 1_000);
+    assert!(took < 450, "{took}");
+}
+
+#[test]
+fn reads_leave_a_disk_that_is_said_to_hang_unless_it_has_the_only_copy() {
+    for copies in [1, 2] {
+        let mut reader = Reader::new(1, Role::Copy, &vec![1; copies]);
+        (reader.peers[0].is_hung, reader.peers[0].tells_of_hang) = (true, true);
+        reader.offer(7_000, 125);
+        reader.peers[0].is_hung = false;
+        reader.settle();
+        assert_eq!(reader.late(0, if copies == 1 { u64::MAX } else { 100 }), 0);
+    }
+}
+
+#[test]
 fn a_flood_under_a_used_up_count_is_told_so_and_no_read_after_a_top_up_is() {
     let mut reader = Reader::new(1, Role::Copy, &[1]);
     (reader.delay_ms, reader.peers[0].refusal) = (200, Some(Refusal::Exhausted));
@@ -664,12 +715,12 @@ fn a_dial_that_fails_at_once_ends_an_excuse_and_one_that_times_out_does_not() {
 }
 
 #[test]
-fn news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick() {
-    for (reads, reviews) in [(10, 41 * 10), (5_000, 5_000)] {
+fn news_reviews_a_few_reads_at_once_and_of_thousands_only_a_sample() {
+    for (reads, reviews) in [(10, 41 * 10), (5_000, 2_089)] {
         let mut reader = Reader::new(1, Role::Copy, &[1]);
         reader.peers[0].is_frozen = true;
         (0..reads).for_each(|_| reader.read(Manner::Patient, 1_000, 0));
-        (0..50).for_each(|_| reader.step());
+        (0..100).for_each(|_| reader.step());
         for _ in 0..40 {
             reader.scheduler.on_grantors_seen(reader.now());
             reader.step();

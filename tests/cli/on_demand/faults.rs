@@ -363,9 +363,8 @@ async fn cancelled_reads_leave_their_places_on_the_connection_to_others() {
     }
 }
 
-#[tokio::test]
-async fn a_read_that_is_cancelled_while_it_waits_for_a_disk_costs_nothing() {
-    let cluster = Cluster::with(1, 1);
+/// Starts a full mirror whose reads of its disk hang while the file `hang` exists, and then make `hung`.
+fn mirror_that_can_hang(cluster: &Cluster) -> Process {
     cluster.share(&[("plate", 2 * PIECE as usize)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     cluster.admin().ok("share reel --name reel --wait");
@@ -378,8 +377,37 @@ async fn a_read_that_is_cancelled_while_it_waits_for_a_disk_costs_nothing() {
          return syscall(SYS_pread64, file, to, count, at); }}"
     );
     let mut serve = cluster.device("peer-1").command("serve");
-    let _peer = Process::start(serve.env("LD_PRELOAD", compiled(&cluster, &source)));
-    let cap = cluster.grant(10);
+    Process::start(serve.env("LD_PRELOAD", compiled(cluster, &source)))
+}
+
+#[tokio::test]
+async fn a_peer_tells_of_a_disk_that_hangs_and_gives_its_reads_back_meanwhile() {
+    let cluster = Cluster::with(1, 1);
+    let (_peer, cap) = (mirror_that_can_hang(&cluster), cluster.grant(10));
+    write(cluster.path("hang"), "");
+    let mut peer = ask(&cluster, &cap, 0..1).await;
+    eventually("status says so", || {
+        cluster.admin().ok("status").contains("disk_hangs").then_some(())
+    });
+    peer.send(&ToPeer::Ping).await.unwrap();
+    assert!(matches!(peer.next().await.unwrap().0, FromPeer::Pong { disk_hangs: true, .. }));
+    assert_eq!(peer.next().await.unwrap().0, FromPeer::Stalled { id: 0 });
+    peer.send(&ToPeer::Cancel { id: 0 }).await.unwrap();
+    assert!(matches!(peer.next().await.unwrap().0, FromPeer::Refused { id: 0, .. }));
+    drop(peer);
+    assert_eq!(cluster.agent(1).settled(&cap)["served"], 0);
+
+    fs::remove_file(cluster.path("hang")).unwrap();
+    eventually("it is well", || {
+        (!cluster.admin().ok("status").contains("disk_hangs")).then_some(())
+    });
+}
+
+#[tokio::test]
+async fn a_read_that_is_cancelled_while_it_waits_for_a_disk_costs_nothing() {
+    let cluster = Cluster::with(1, 1);
+    let (_peer, cap) = (mirror_that_can_hang(&cluster), cluster.grant(10));
+    let (hang, hung) = (cluster.path("hang"), cluster.path("hung"));
     write(&hang, "");
     let mut peer = ask(&cluster, &cap, 0..2).await;
     eventually("the disk hangs", || hung.exists().then_some(()));
@@ -389,6 +417,7 @@ async fn a_read_that_is_cancelled_while_it_waits_for_a_disk_costs_nothing() {
     while replies.len() < 2 {
         match peer.next().await.unwrap().0 {
             FromPeer::Pong { .. } => fs::remove_file(&hang).unwrap(),
+            FromPeer::Stalled { .. } => {}
             FromPeer::Served { id, .. } => replies.push((id, true)),
             FromPeer::Refused { id, .. } => replies.push((id, false)),
             other => panic!("{other:?}"),

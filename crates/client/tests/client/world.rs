@@ -335,6 +335,7 @@ impl World {
                         is_fetching: matches!(self.mood(peer), Mood::Fetching(_))
                             && !waiting.is_empty(),
                         release: countdown_model::Release::THIS,
+                        disk_hangs: false,
                     })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
@@ -348,6 +349,9 @@ impl World {
                 Some(ToPeer::Release { .. }) => {
                     let peer = &mut self.state().peers[peer];
                     peer.releases.push(peer.requests.len() as u64);
+                }
+                Some(ToPeer::Late { cap }) => {
+                    connection.writer.push(&FromPeer::Rivals { cap, leaves: 1 })?;
                 }
                 Some(ToPeer::Announce { .. }) => self.state().peers[peer].announced += 1,
                 _ => {}

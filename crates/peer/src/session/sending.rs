@@ -13,7 +13,7 @@ use countdown_budget::{Leaf, Unit};
 use countdown_model::refill::Terms;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Request, Session, TURN_BYTES};
+use super::{Request, Session};
 use crate::shared_budget::{Mail, Waiter};
 
 /// The longest that a round's replies keep their units while they wait for the socket.
@@ -57,7 +57,7 @@ impl Session {
         self.round.sent += self.leaving.len();
         self.settle();
         self.sent_this_turn += bytes;
-        if self.sent_this_turn >= TURN_BYTES {
+        if self.is_turn_over() {
             self.sent_this_turn = 0;
             tokio::task::yield_now().await;
         }
@@ -92,9 +92,9 @@ impl Session {
                 Some(mail) = self.mail.recv() => mail,
             };
             match mail {
-                Mail::Loaded { request, unit, .. } => {
-                    if let Some((request, unit)) = self.end_load(*request, unit) {
-                        self.ready.push_front((request, Ok(unit)));
+                Mail::Loaded { number, .. } => {
+                    if let Some(load) = self.end_load(number) {
+                        self.ready.push_front((load.request, Ok(load.unit)));
                     }
                 }
                 taken => self.on_mail(taken)?,

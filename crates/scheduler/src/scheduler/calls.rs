@@ -8,7 +8,8 @@ use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, DeviceId, Refusal, limits};
 
-use super::{MIN_OPEN_BYTES, OPEN_READS, REVIEWS_PER_TICK, Scheduler, path_bytes, path_reads};
+use super::{MIN_OPEN_BYTES, REVIEWS_PER_TICK, Scheduler, path_bytes};
+use crate::admission::OPEN_READS;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::{Output, Pool};
 use crate::progress::{MAX_HOMES, Place, Read};
@@ -182,7 +183,8 @@ impl<R: Clone> Scheduler<R> {
         let most = MIN_OPEN_BYTES + in_a_second.reduce(u64::saturating_add).unwrap_or(32 * MIB);
         Depth {
             bytes: (8 * MIB + path_bytes(far)).min(most).min(32 * MIB),
-            reads: (OPEN_READS + path_reads(far)).min(limits::READS_IN_FLIGHT),
+            // What the path holds at 10,000 reads a second.
+            reads: (OPEN_READS + 10 * far.as_millis() as usize).min(limits::READS_IN_FLIGHT),
         }
     }
 

@@ -2,16 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use countdown_model::Refusal;
 use countdown_model::distance::SITE;
 use countdown_model::query::Mirror;
 use countdown_model::read::Units;
+use countdown_model::{CapId, Refusal};
 
 use super::Scheduler;
-use super::placing::pace;
 use crate::connection::{ConnectionId, Frame, Purpose, Request, Settled};
 use crate::peer::{Fault, PeerId};
 use crate::pool::Output;
+use crate::progress::Place;
 use crate::read::{Event, Manner, Reply, is_passing, is_unable};
 use crate::speed::MIB;
 use crate::timing::{MAX_STALL, MIN_GAIN, RETRY, TICK};
@@ -152,8 +152,21 @@ impl<R: Clone> Scheduler<R> {
     }
 
     /// The peer has answered [`ToPeer::Late`](countdown_model::read::ToPeer::Late).
-    pub fn on_rivals(&mut self, id: ConnectionId, leaves: usize, now: Instant) {
+    pub fn on_rivals(&mut self, id: ConnectionId, cap: CapId, leaves: usize, now: Instant) {
         self.pool[id.peer].rivals = Some((now, leaves));
+        self.pump(cap, id.peer, now);
+    }
+
+    /// The request waits for a disk that does not answer. It stays there unless another peer can serve it.
+    pub fn on_stalled(&mut self, id: ConnectionId, request: u64, now: Instant) {
+        let Some(read) = self.pool.get(id).and_then(|it| it.read_of(request)) else { return };
+        if let Some(Place::Sent(attempt)) = self.reads.get_mut(&read).map(|it| &mut it.place)
+            && attempt.id == request
+        {
+            attempt.is_stalled = true;
+            self.pool.blame(id.peer, Fault::Lacking, now);
+            self.review(read, now);
+        }
     }
 
     /// `None` if the peer made the request's id up.
@@ -289,8 +302,9 @@ impl<R: Clone> Scheduler<R> {
             Reply::Served { units, was_fetched, .. } => {
                 let lane = leaf.lane_mut(from);
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
-                pace(lane, &mut self.pool, &read.wanted, (took, was_fetched), now);
                 leaf.waited_for_units = leaf.waited_for_units << 1 | u128::from(units.waited);
+                lane.gates[usize::from(request.is_long)].on_served(now);
+                leaf.hits_in_a_row = if was_fetched { 0 } else { leaf.hits_in_a_row + 1 };
                 leaf.growth.served = leaf.growth.served.saturating_add(1);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {

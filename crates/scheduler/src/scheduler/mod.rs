@@ -17,9 +17,6 @@ use crate::progress::Read;
 use crate::read::ReadId;
 use crate::speed::MIB;
 
-/// The requests that a leaf may have open however slow its replies are, as its path may be at fault.
-/// Its homes divide them, and so do the rivals at a peer that is overloaded.
-const OPEN_READS: usize = 64;
 /// The bytes that may be open on the thinnest link: one long reply that arrives, and the next.
 const MIN_OPEN_BYTES: u64 = 2 * MIB;
 /// After this many reviews, news waits for the next tick. News is most frequent when reads back up.
@@ -40,11 +37,6 @@ pub struct Scheduler<R> {
     reviews: usize,
     /// When any peer last served a read.
     served_at: Option<Instant>,
-}
-
-/// How many reads a path holds at 10,000 a second.
-fn path_reads(round_trip: Duration) -> usize {
-    10 * round_trip.as_millis() as usize
 }
 
 /// What a path of 2 Gbit/s holds.

@@ -1,12 +1,13 @@
 //! Moves a read into a lane's backlog, from there onto a connection, and out again.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use countdown_model::CapId;
 use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
 
-use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes};
+use super::{MIN_OPEN_BYTES, Scheduler, path_bytes};
+use crate::admission::OPEN_READS;
 use crate::choice::Choice;
 use crate::connection::Request;
 use crate::leaf::Lane;
@@ -14,7 +15,7 @@ use crate::peer::{PeerId, Standing};
 use crate::pool::{Output, Pool};
 use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId, Wanted};
-use crate::timing::{CROWDED, MAX_STALL, MIN_GAIN, PEER_QUEUE, RETRY, TICK};
+use crate::timing::{MAX_STALL, RETRY, TICK};
 
 impl<R: Clone> Scheduler<R> {
     /// Finds a peer for a read that is in no lane, or strands it.
@@ -57,6 +58,7 @@ impl<R: Clone> Scheduler<R> {
         if let Some((_, asked_at)) = lane.unsourced.as_mut().filter(|_| read.is_unsourced) {
             *asked_at = now;
         }
+        ask_for_rivals(lane, &mut self.pool, cap, now);
         let is_first = lane.gates[usize::from(is_long)].waiting() == 0;
         if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, &read.wanted, now) {
             return self.send(id, peer, now);
@@ -87,6 +89,10 @@ impl<R: Clone> Scheduler<R> {
                 self.detach(id);
                 self.send(id, peer, now);
             }
+        }
+        let lane = self.leaves.get_mut(&cap).map(|it| it.lane_mut(peer));
+        if let Some(lane) = lane.filter(|it| it.waiting() > 0) {
+            ask_for_rivals(lane, &mut self.pool, cap, now);
         }
     }
 
@@ -156,12 +162,6 @@ impl<R: Clone> Scheduler<R> {
             }
         }
         let lane = leaf.lane_mut(peer);
-        if self.pool.queue(peer, now) > Duration::from_millis(knob!("KNEE", 20))
-            && lane.told_late_at.is_none_or(|at| now >= at + RETRY)
-        {
-            lane.told_late_at = Some(now);
-            self.pool.hint(peer, ToPeer::Late { cap });
-        }
         let gate = &mut lane.gates[usize::from(is_long)];
         gate.open += 1;
         gate.open_bytes += u64::from(bytes);
@@ -186,12 +186,13 @@ impl<R: Clone> Scheduler<R> {
         if connection.requests.len() == connection.sent + 1 {
             self.pool.outputs.push(Output::Wake(to));
         }
-        let (is_overdue, is_withdrawn) = (false, false);
+        let (is_overdue, is_stalled, is_withdrawn) = (false, false, false);
         read.place = Place::Sent(Attempt {
             connection: to,
             id: self.last_id,
             at: now,
             is_overdue,
+            is_stalled,
             is_withdrawn,
         });
     }
@@ -201,51 +202,30 @@ impl<R: Clone> Scheduler<R> {
 /// free to move, until their peer is about to need them.
 fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bool {
     let (peer, gate) = (&pool[lane.peer], &lane.gates[usize::from(wanted.is_long)]);
+    let mut load = pool.load(lane.peer, now);
     let bytes = || {
-        let in_path = path_bytes(peer.round_trip.unwrap_or_default());
+        let in_path = path_bytes(load.path);
         let in_path = in_path.min(pool.bytes_in(lane.peer, 2 * MAX_STALL).unwrap_or(in_path));
-        MIN_OPEN_BYTES + in_path + pool.bytes_in(lane.peer, TICK).unwrap_or(0)
+        MIN_OPEN_BYTES + in_path + pool.bytes_in(lane.peer, TICK + load.lag).unwrap_or(0)
     };
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
         || gate.open == 0
         || gate.open_bytes + u64::from(wanted.bytes) <= bytes();
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
+    // A mirror fetches for many readers.
+    if matches!(wanted.manner, Manner::Fetch(_)) {
+        load.rivals = Some(1);
+    }
     // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
     let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
     wanted.manner == Manner::Test
-        || (answers && fits && gate.has_room(least_open(lane, pool, now) + misses))
+        || (answers && fits && gate.open < gate.limit(&load, lane.told_homes, now) + misses)
 }
 
-/// How many requests `lane` may have open however slow its replies are.
-fn least_open<R>(lane: &Lane, pool: &Pool<R>, now: Instant) -> usize {
-    let ample = OPEN_READS / usize::from(lane.told_homes);
-    let by_delay =
-        Duration::from_millis(knob!("KNEE", 20)).div_duration_f64(pool.queue(lane.peer, now));
-    let rivals = pool[lane.peer].rivals(now).unwrap_or(OPEN_READS);
-    ((ample as f64 * by_delay * by_delay) as usize).max(OPEN_READS / rivals).clamp(1, ample)
-}
-
-/// Sets the limit of `lane` by a reply that `took` this long, and needed no fetch.
-pub(super) fn pace<R>(
-    lane: &mut Lane,
-    pool: &mut Pool<R>,
-    wanted: &Wanted,
-    (took, was_fetched): (Duration, bool),
-    now: Instant,
-) {
-    let peer = &pool[lane.peer];
-    let (path, least) = (peer.round_trip.unwrap_or_default(), least_open(lane, pool, now));
-    // On a starved machine the queue is the reader's own, and fewer requests would only make it fall behind.
-    let target = match peer.rivals(now) > Some(1) {
-        true => Duration::from_millis(knob!("CROWD", 50)),
-        false if pool.is_starved(now) => CROWDED,
-        false => Duration::from_millis(knob!("Q", PEER_QUEUE.as_millis() as u64)),
-    };
-    let gate = &mut lane.gates[usize::from(wanted.is_long)];
-    match knob!("RATE", 1) {
-        1 => gate.count_served(path + target, now),
-        _ if was_fetched => {}
-        _ => gate.on_served(took.saturating_sub(path), target, least),
+fn ask_for_rivals<R>(lane: &mut Lane, pool: &mut Pool<R>, cap: CapId, now: Instant) {
+    if lane.told_late_at.is_none_or(|at| now >= at + RETRY) && pool.load(lane.peer, now).lags() {
+        lane.told_late_at = Some(now);
+        pool.hint(lane.peer, ToPeer::Late { cap });
     }
 }

@@ -191,12 +191,13 @@ impl<R: Clone> Scheduler<R> {
         }
     }
 
-    /// For a request whose peer is silent, overdue or cut off from the grantors.
+    /// For a request whose peer is silent, overdue, stalled or cut off from the grantors.
     fn leave_if_possible(&mut self, id: ReadId, attempt: Attempt, now: Instant) {
         let Some(read) = self.reads.get_mut(&id) else { return };
         let (peer, is_new) = (&self.pool[attempt.connection.peer], read.spares_until.is_none());
         // A peer that is cut off may still have units for this leaf.
-        let has_waited = now >= attempt.at + peer.round_trip.unwrap_or_default() + PING_AFTER;
+        let has_waited = attempt.is_stalled
+            || now >= attempt.at + peer.round_trip.unwrap_or_default() + PING_AFTER;
         let silent_since = self.pool.get(attempt.connection).and_then(|it| it.silent_since);
         read.begin_sparing(now);
         let leaf = self.leaves.entry(read.wanted.leaf).or_default();
@@ -302,8 +303,9 @@ impl<R: Clone> Scheduler<R> {
             for (request, progress_at) in connection.progress() {
                 let Some(read) = self.reads.get_mut(&request.read) else { continue };
                 let lane = self.leaves.entry(read.wanted.leaf).or_default().lane_mut(id.peer);
-                // Replies to other leaves bring a leaf that the peer refuses no nearer.
-                let counts = |at: &Instant| lane.refusal.is_none() || *at == connection.grew_at;
+                // Replies to other leaves bring neither a cancelled request nearer, nor a leaf that the peer refuses.
+                let is_awaited = lane.refusal.is_none() && !request.is_cancelled;
+                let counts = |at: &Instant| is_awaited || *at == connection.grew_at;
                 if let Some(at) = progress_at.filter(counts) {
                     read.on_progress(at);
                     lane.progress_at = lane.progress_at.max(Some(at));

@@ -42,6 +42,7 @@ impl Liar {
                 5..12 => writer.push(&FromPeer::Refused { id, refusal: self.excuse() })?,
                 12 => writer.push(&FromPeer::Closing(self.excuse()))?,
                 13 => writer.push(&FromPeer::Pong {
+                    disk_hangs: false,
                     cut_off: dice.one_in(2),
                     is_fetching: true,
                     release: countdown_model::Release::THIS,
