@@ -97,7 +97,7 @@ pub struct Units {
 }
 
 /// How long a request waited at a peer before its reply was begun, in microseconds. It is the peer's
-/// own word, for tools that show where time goes. Nothing may be decided by it.
+/// own word, for tools that show where time goes. It may decide only how many requests that peer gets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits {
     /// For a unit, or for the grantors to confirm a version.

@@ -60,7 +60,13 @@ pub enum Manner {
 /// A peer's answer to a request.
 #[derive(Clone, Copy)]
 pub enum Reply<'a> {
-    Served { bytes: usize, units: Units, was_fetched: bool },
+    Served {
+        bytes: usize,
+        units: Units,
+        was_fetched: bool,
+        /// How long it waited for the peer's disk, which may serve many reads at once.
+        disk: Duration,
+    },
     Refused(&'a Refusal),
 }
 

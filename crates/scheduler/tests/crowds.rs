@@ -209,7 +209,12 @@ impl Farm {
                 Message::Rivals(cap, leaves) => scheduler.on_rivals(to, cap, leaves.into(), now),
                 Message::Reply(request) => {
                     let units = Units { left: 16, waited: false };
-                    let reply = Reply::Served { bytes: 1_000, units, was_fetched: false };
+                    let reply = Reply::Served {
+                        bytes: 1_000,
+                        units,
+                        was_fetched: false,
+                        disk: Duration::ZERO,
+                    };
                     let settled = scheduler.on_reply(to, request, reply, now);
                     if let Some(settled) = settled.filter(|it| it.is_wanted) {
                         let read = &mut self.reads[settled.payload];

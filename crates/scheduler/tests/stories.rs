@@ -226,7 +226,12 @@ impl Reader {
         let units = Units { left: if peer.is_dry { 0 } else { 16 }, waited };
         let lacks = bytes == UNSOURCED && self.candidates[index].role == Role::OnDemand;
         let refusal = peer.refusal.clone().or(lacks.then_some(Refusal::NoPeer));
-        let served = Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches };
+        let served = Reply::Served {
+            bytes: bytes as usize,
+            units,
+            was_fetched: peer.fetches,
+            disk: Duration::ZERO,
+        };
         let reply = refusal.as_ref().map_or(served, Reply::Refused);
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
         if settled.is_wanted && refusal == Some(Refusal::Exhausted) {
@@ -715,8 +720,8 @@ fn a_dial_that_fails_at_once_ends_an_excuse_and_one_that_times_out_does_not() {
 }
 
 #[test]
-fn news_reviews_a_few_reads_at_once_and_of_thousands_only_a_sample() {
-    for (reads, reviews) in [(10, 41 * 10), (5_000, 2_089)] {
+fn news_reviews_no_more_of_thousands_of_reads_than_of_ten() {
+    for (reads, reviews) in [(10, 40 * 8), (5_000, 40 * 8)] {
         let mut reader = Reader::new(1, Role::Copy, &[1]);
         reader.peers[0].is_frozen = true;
         (0..reads).for_each(|_| reader.read(Manner::Patient, 1_000, 0));

@@ -219,7 +219,8 @@ impl Task {
         let was_fetched = matches!(head, FromPeer::Fetched { .. });
         match head {
             FromPeer::Served { id, units, waits } | FromPeer::Fetched { id, units, waits } => {
-                let reply = Reply::Served { bytes: body.len(), units, was_fetched };
+                let disk = std::time::Duration::from_micros(waits.disk.into());
+                let reply = Reply::Served { bytes: body.len(), units, was_fetched, disk };
                 let settled = scheduler.on_reply(self.id, id, reply, now);
                 answers.extend(settled.map(|it| (it, Ok(body), was_fetched, waits)));
             }

@@ -149,7 +149,7 @@ impl<R: Clone> Scheduler<R> {
         self.pool[peer].served
     }
 
-    /// The work that news and the last tick have cost since that began, in reviews of one read.
+    /// The work that news has cost since the last tick, in looks at one candidate of one read.
     pub fn reviews(&self) -> usize {
         self.reviews
     }

@@ -186,12 +186,15 @@ impl<R: Clone> Scheduler<R> {
             Reply::Served { units: Units { waited: false, .. }, was_fetched: false, .. }
         );
         let shows_lag = is_plain && !request.is_long && connection.long_at <= request.since;
-        let bytes = if let Reply::Served { bytes, .. } = reply { bytes } else { 0 };
+        let (bytes, disk) = match reply {
+            Reply::Served { bytes, disk, .. } => (bytes, disk),
+            Reply::Refused(_) => (0, Duration::ZERO),
+        };
         connection.timer.as_mut()?.on_reply(now - request.since, bytes);
         if connection.requests.len() > connection.sent {
             self.pool.outputs.push(Output::Wake(id));
         }
-        self.pool[id.peer].sample_lag(now - request.since, shows_lag, now);
+        self.pool[id.peer].sample_lag((now - request.since).saturating_sub(disk), shows_lag, now);
         self.learn(id.peer, &request, (reply, is_clear), now);
         let mut is_wanted = false;
         if let Some(read) = self.reads.get_mut(&request.read) {
@@ -272,7 +275,7 @@ impl<R: Clone> Scheduler<R> {
     ) {
         let (peer, took) = (&mut self.pool[from], now - request.since);
         peer.on_answer(request.since, now);
-        if let Reply::Served { bytes, units, was_fetched } = reply {
+        if let Reply::Served { bytes, units, was_fetched, .. } = reply {
             (peer.served, peer.progress_at) = (peer.served + 1, Some(now));
             peer.short_at = (!request.is_long).then_some(now).or(peer.short_at);
             if was_fetched {
@@ -302,8 +305,8 @@ impl<R: Clone> Scheduler<R> {
             Reply::Served { units, was_fetched, .. } => {
                 let lane = leaf.lane_mut(from);
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
-                leaf.waited_for_units = leaf.waited_for_units << 1 | u128::from(units.waited);
                 lane.gates[usize::from(request.is_long)].on_served(now);
+                leaf.waited_for_units = leaf.waited_for_units << 1 | u128::from(units.waited);
                 leaf.hits_in_a_row = if was_fetched { 0 } else { leaf.hits_in_a_row + 1 };
                 leaf.growth.served = leaf.growth.served.saturating_add(1);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));

@@ -19,8 +19,8 @@ use crate::speed::MIB;
 
 /// The bytes that may be open on the thinnest link: one long reply that arrives, and the next.
 const MIN_OPEN_BYTES: u64 = 2 * MIB;
-/// After this many reviews, news waits for the next tick. News is most frequent when reads back up.
-const REVIEWS_PER_TICK: usize = 2_048;
+/// After it has had this many candidates looked at, news waits for the next tick. News is most frequent when reads back up.
+const REVIEWS_PER_TICK: usize = 4_096;
 
 /// All of one client's reads. `R` is a caller's payload, which comes back with the read's requests and news.
 pub struct Scheduler<R> {
@@ -33,7 +33,7 @@ pub struct Scheduler<R> {
     last_id: u64,
     ticks: u64,
     ticked_at: Option<Instant>,
-    /// How many reads were reviewed together since the last tick began, or an outage ended.
+    /// What news has cost since the last tick began, or an outage ended.
     reviews: usize,
     /// When any peer last served a read.
     served_at: Option<Instant>,

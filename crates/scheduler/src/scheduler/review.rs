@@ -10,12 +10,12 @@ use crate::choice::Choice;
 use crate::leaf::Lane;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Output;
-use crate::progress::{Attempt, Homes, Place};
+use crate::progress::{Attempt, Homes, Place, Read};
 use crate::read::{Event, Manner, ReadId};
 use crate::timing::{MAX_QUEUED, MAX_STALL, OVERDUE, PING_AFTER, SECOND_OPINION, SLOW_MIB, TICK};
 
-/// So many of a queue's oldest reads, and of its newest, are looked at whenever something may have changed.
-const END: usize = 32;
+/// So many of a queue's oldest reads, and of its newest, are looked at on news, and at each tick.
+const ENDS: [usize; 2] = [4, 32];
 /// Any other is looked at once in so many ticks.
 const TURNS: u64 = 8;
 
@@ -77,7 +77,18 @@ impl<R: Clone> Scheduler<R> {
     /// A backlog at a peer that is in order only waits its turn. Reviews would leave no time to work it off.
     pub(super) fn review_all(&mut self, is_tick: bool, now: Instant) {
         let unsound = self.queues(|lane| self.is_sound(lane, now));
-        self.reviews += self.look_at(unsound, is_tick, |it, id| it.review(id, now));
+        self.look_at(unsound, is_tick, |it, id| {
+            // A read in trouble has all its candidates looked at.
+            let is_quiet =
+                |read: &Read<R>| read.attempt().is_some() && read.is_in_order(&it.pool, now);
+            let cost = it
+                .reads
+                .get(&id)
+                .filter(|read| !is_quiet(read))
+                .map_or(1, |read| read.wanted.candidates.len());
+            it.reviews += if is_tick { 0 } else { cost };
+            it.review(id, now);
+        });
         self.backlogs().into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
     }
 
@@ -95,34 +106,32 @@ impl<R: Clone> Scheduler<R> {
     }
 
     /// Calls `look` for the reads that are sent, and for those at the ends of the `queues`. These speak
-    /// for the rest, which follow if most have left, and otherwise only take turns. Returns the count of calls.
+    /// for the rest, which follow if most have left, and otherwise only take turns.
     fn look_at(
         &mut self,
         mut queues: Vec<Queue>,
         is_tick: bool,
         mut look: impl FnMut(&mut Self, ReadId),
-    ) -> usize {
-        let (sent, mut count) = (self.sent(), 0);
+    ) {
+        let sent = self.sent();
         let unsent = queues.iter().filter(|_| is_tick).flat_map(|it| self.reads_in(*it)).flatten();
         let turns = unsent.filter(|id| id.0 % TURNS == self.ticks % TURNS);
         let mut due = BTreeSet::from_iter(turns.chain(&sent).copied());
         let length = |it: &Self, queue| it.reads_in(queue).map(BTreeSet::len).sum::<usize>();
-        let mut have_left = false;
+        let (end, mut have_left) = (ENDS[usize::from(is_tick)], false);
         while !due.is_empty() || !queues.is_empty() {
             let mut lengths = Vec::from_iter(queues.iter().map(|it| length(self, *it))).into_iter();
             for reads in queues.iter().flat_map(|it| self.reads_in(*it)) {
-                due.extend(reads.iter().take(END).chain(reads.iter().rev().take(END)));
+                due.extend(reads.iter().take(end).chain(reads.iter().rev().take(end)));
             }
-            count += due.len();
             std::mem::take(&mut due).into_iter().for_each(|id| look(self, id));
-            queues.retain(|it| Some(length(self, *it) + END) <= lengths.next());
+            queues.retain(|it| Some(length(self, *it) + end) <= lengths.next());
             have_left |= !queues.is_empty();
         }
         if have_left {
             // Some took the room of those that ended, before their own turn came.
             self.sent().difference(&sent).for_each(|id| look(self, *id));
         }
-        count
     }
 
     fn sent(&self) -> BTreeSet<ReadId> {
