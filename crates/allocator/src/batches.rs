@@ -173,7 +173,7 @@ impl Allocator {
         }
         // These terms may leave before this entry commits, but only after the capability has.
         let named = (terms.as_ref().filter(|it| !self.draft.outbox.is_publishing(it.share)))
-            .and_then(|_| self.draft.ledger.named(leaf).map(Arc::new));
+            .and_then(|_| self.draft.ledger.likely_version(leaf).map(Arc::new));
         // Only the terms tell a peer that this leaf has no other use for its window.
         let is_first_fetch = terms.is_some() && record.fetches() && need > reported.granted;
         let want =

@@ -46,11 +46,6 @@ pub fn fetch_scope(on_demand: Option<&Scope>, copied: Option<&Scope>) -> Option<
     both.or_else(|| on_demand.or(copied).cloned())
 }
 
-/// Whether a request's version is a fetch's [`number`], for all but one root in four billion.
-pub fn is_number(version: u64) -> bool {
-    version > u32::MAX.into()
-}
-
 /// What a fetch calls the version with this root: its first eight bytes.
 pub fn number(root: Hash) -> u64 {
     u64::from_be_bytes(*root.0.first_chunk().expect("a hash is longer"))

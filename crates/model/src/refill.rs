@@ -172,8 +172,8 @@ pub struct Update {
     pub booked: u64,
     pub verdict: Verdict,
     pub terms: Option<Arc<Terms>>,
-    /// With the terms of a capability that follows: a committed version that it names. That spares a
-    /// new reader's first read a question.
+    /// With the terms of a capability that follows or fetches: a committed version that it may read.
+    /// That spares its first request a question.
     pub named: Option<Arc<Named>>,
 }
 

@@ -51,8 +51,6 @@ struct State {
     readers: LruCache<CapId, (Series, Instant), FixedState>,
     /// Each holds a unit, which bounds them.
     waiting: Vec<(Key, Reply)>,
-    /// What reads will need once they have a unit.
-    expected: BTreeSet<Key>,
     /// When the question that is out was sent.
     asked_at: Option<Instant>,
     answers: RoundTrip,
@@ -67,14 +65,8 @@ impl NamedVersions {
         let roots = LruCache::unbounded_with_hasher(FixedState::default());
         let readers = LruCache::unbounded_with_hasher(FixedState::default());
         let answers = RoundTrip::new(Duration::ZERO, 2 * MIN_SILENCE);
-        let state = Mutex::new(State {
-            roots,
-            readers,
-            waiting: Vec::new(),
-            expected: BTreeSet::new(),
-            asked_at: None,
-            answers,
-        });
+        let state =
+            Mutex::new(State { roots, readers, waiting: Vec::new(), asked_at: None, answers });
         Self { state, wanted: Notify::new() }
     }
 
@@ -94,15 +86,6 @@ impl NamedVersions {
             if let Some(named) = &update.named {
                 self.state.lock().learn((update.cap, named.number), named.root);
             }
-        }
-    }
-
-    /// Asks while a fetch waits for its unit, so that it does not wait twice.
-    pub fn expect(&self, key: Key) {
-        let state = &mut *self.state.lock();
-        if !state.roots.contains(&key) && state.expected.len() < MAX_ASKED {
-            state.expected.insert(key);
-            self.wanted.notify_one();
         }
     }
 
@@ -155,7 +138,7 @@ impl State {
     fn next_question(&mut self) -> (Vec<Key>, Vec<(Key, Reply)>) {
         self.wake();
         let askers: Vec<_> = self.waiting.drain(..self.waiting.len().min(MAX_ASKED)).collect();
-        let needed = askers.iter().map(|(key, _)| *key).chain(std::mem::take(&mut self.expected));
+        let needed = askers.iter().map(|(key, _)| *key);
         let mut asked: BTreeSet<_> =
             needed.filter(|key| !self.roots.contains(key)).take(MAX_ASKED).collect();
         let mut newest = BTreeMap::<Series, u64>::new();
@@ -219,8 +202,11 @@ mod tests {
 
     /// Capability 9 is revoked.
     fn question(versions: &NamedVersions, reads: &[(u8, u64, ShareId)]) -> Vec<(u8, u64)> {
+        let mut replies = Vec::new();
         for &(cap, number, share) in reads {
-            versions.expect((CapId([cap; 8]), number));
+            let (reply, replied) = oneshot::channel();
+            versions.state.lock().waiting.push(((CapId([cap; 8]), number), reply));
+            replies.push(replied);
             versions.known_root((CapId([cap; 8]), number), (share, false));
         }
         let state = &mut versions.state.lock();

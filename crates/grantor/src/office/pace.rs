@@ -23,6 +23,9 @@ const CLOSE: Duration = Duration::from_micros(500);
 const CROWDED: Duration = Duration::from_millis(1);
 /// Commands may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
+/// Beyond those they are spaced too. Else a flood of them would fill every slot just after a sync, and
+/// the rest would wait for the next to end. A follower has room for 32 appends.
+const MOST_SLOTS: usize = 30;
 /// The disk rests for one part in this many of a sync, if a report can arrive in that time.
 const REST: u32 = 8;
 /// While lines wait for units to come back, it rests for up to one part in this many.
@@ -64,7 +67,8 @@ impl EntryPacer {
         let after_last = |gap| self.last_sent.map_or(now, |last| last + gap);
         let least = if is_crowded { CROWDED } else { Duration::ZERO };
         match (waiting, self.rested_at(), self.in_flight.len()) {
-            (Waiting::Command, _, count) => (count < SLOTS + SPARE_SLOTS).then_some(now),
+            (Waiting::Command, _, count) if count < SLOTS + SPARE_SLOTS => Some(now),
+            (Waiting::Command, _, count) => (count < MOST_SLOTS).then(|| after_last(self.gap())),
             (Waiting::Refills, Some(rested), count) => (count == 0).then_some(rested),
             (.., 0) if !is_crowded => Some(now),
             (.., count) => (count < SLOTS).then(|| after_last(self.gap().max(least))),

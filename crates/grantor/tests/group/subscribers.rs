@@ -82,6 +82,35 @@ async fn a_grantor_that_is_cut_off_gives_no_old_version_and_no_old_route() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_hears_the_others_and_only_lacks_the_entry() {
+    let bed = Bed::new().await;
+    let ((follower, _), lagging) = (subscribe(&bed, 0).await, key(&bed, 1));
+    sleep(SECOND).await;
+    let is_lost = move |[_, to]: [countdown_model::DeviceId; 2], frame: &[u8]| {
+        to == lagging && frame.windows(32).any(|bytes| bytes == [0xab; 32])
+    };
+    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(is_lost)));
+    publish(&bed, 0xab, &[]).await;
+    for answer in routes(&bed, follower).await {
+        assert_eq!(answer.unwrap().named.map(|named| named.number), Some(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_routes_of_a_capability_that_follows_wait_for_no_disk() {
+    let bed = Bed::new().await;
+    let (follower, _) = subscribe(&bed, 0).await;
+    sleep(SECOND).await;
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(SECOND / 10));
+    let asked = async {
+        sleep(SECOND / 100).await;
+        timeout(SECOND / 100, routes(&bed, follower)).await.expect("they waited for the sync")
+    };
+    let (_, answers) = tokio::join!(grant(&bed.group), asked);
+    assert!(answers.iter().all(Result::is_ok));
+}
+
 /// Peers may still hold units for it.
 #[tokio::test(start_paused = true)]
 async fn with_no_majority_only_a_pinned_capability_gets_routes() {

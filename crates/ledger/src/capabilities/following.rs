@@ -49,7 +49,7 @@ impl Ledger {
     }
 
     /// The latest version that `slot` names. `None` if it is pinned.
-    pub fn named(&self, slot: Slot) -> Option<Named> {
+    pub(crate) fn named(&self, slot: Slot) -> Option<Named> {
         let cap = Some(&self.caps[slot]).filter(|cap| cap.follows())?;
         let Following { histories, frozen } = &self.following;
         if let Some(last) = frozen.get(&slot) {
@@ -58,6 +58,18 @@ impl Ledger {
         let fences = self.caps.fences().iter().filter(|fence| fence.covers(&self.caps, slot));
         let end = fences.map(|fence| fence.before_row).min().unwrap_or(u64::MAX);
         histories.get(&cap.share)?.iter().rfind(|it| it.row < end).map(|it| it.version)
+    }
+
+    /// The version that a request under `slot` is likely to be in, if it may be. For a leaf for
+    /// fetching, that is the newest, by the number that a fetch gives it.
+    pub fn likely_version(&self, slot: Slot) -> Option<Named> {
+        let cap = &self.caps[slot];
+        if !cap.fetches() {
+            return self.named(slot);
+        }
+        let newest = self.newest_named(cap.share);
+        let number = number(newest.root);
+        self.live_root(cap.share, number).map(|root| Named { number, root, ..newest })
     }
 
     /// The root of each version, if its capability has named it and `peer` serves the share.

@@ -5,6 +5,7 @@ use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::FOLLOWED_VERSIONS;
 use countdown_model::query::{Answer, Breadth, Query, Routes};
+use countdown_model::refill::{Batch, Report, Stop, Stops};
 use countdown_model::{CapId, Hash, Outcome, Refusal, SharePath};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -49,6 +50,34 @@ fn kept(world: &World) -> Vec<(u8, u64)> {
     let query = Query::KeptVersions { share: name("reel"), after: None };
     let Ok(Answer::KeptVersions(kept)) = world.query("owner", query) else { panic!("no list") };
     kept.iter().map(|it| (it.root.0[0], it.grants)).collect()
+}
+
+/// The versions that p0 is told of with the terms of `cap`, before the commit and after it.
+pub fn told_with_terms(world: &mut World, cap: CapId, holder: &str) -> [Vec<u64>; 2] {
+    let report = Report { reader: Some(key(holder).into()), ..report(cap, 0, 0, 1) };
+    let batch = Batch { near: true, ..world.next_batch(world.runs["p0"], vec![report]) };
+    let numbers = |world: &mut World| {
+        let updates = world.out.drain(..).flat_map(|(_, notice)| notice.updates);
+        Vec::from_iter(updates.filter_map(|update| Some(update.named?.number)))
+    };
+    world.out.clear();
+    world.leader.refill(key("p0"), &batch, &mut world.out);
+    let early = numbers(world);
+    world.commit();
+    [early, numbers(world)]
+}
+
+#[test]
+fn terms_name_a_version_only_once_that_has_committed() {
+    let (mut world, pinned, _) = crate::advances::busy();
+    let [calm, amid] = [(); 2].map(|()| grant_following(&mut world));
+    assert_eq!(told_with_terms(&mut world, pinned, "ann"), [vec![], vec![]]);
+    assert_eq!(told_with_terms(&mut world, calm, "ann"), [vec![1], vec![]]);
+    world.stops = Stops::default();
+    let next = Command::Publish { share: name("reel"), version: version(2) };
+    world.submit("owner", world.next_request(), next).1.unwrap();
+    assert_eq!(told_with_terms(&mut world, amid, "ann"), [vec![], vec![]]);
+    assert_eq!(world.stops, Stops::Lines(vec![Stop::of_publication(0)]));
 }
 
 /// Commits the command's own entry, and no slice.

@@ -6,6 +6,7 @@ use countdown_model::limits::{APPOINTED_BYTES, WINDOW};
 use countdown_model::query::{Answer, Breadth, CapState, Query, Role};
 use countdown_model::{CapId, GroupId, Hash, Outcome, Refusal, Scope, SharePath};
 
+use crate::following::told_with_terms;
 use crate::world::*;
 
 pub fn appoint(peer: &str, scope: Scope) -> Command {
@@ -125,6 +126,15 @@ fn a_fetch_opens_only_the_versions_that_a_live_capability_names() {
         world.revoke(revoked);
         assert_eq!(opened(&world), left);
     }
+}
+
+#[test]
+fn the_terms_of_a_leaf_for_fetching_name_the_newest_version_if_a_live_capability_does() {
+    let (mut world, leaves) = with_a_cache();
+    assert_eq!(told_with_terms(&mut world, leaves[0], "cache"), [vec![], vec![]]);
+    world.grant("ann", 1);
+    let newest = number(Hash([1; 32]));
+    assert_eq!(told_with_terms(&mut world, leaves[1], "cache"), [vec![], vec![newest]]);
 }
 
 #[test]
