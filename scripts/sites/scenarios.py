@@ -132,6 +132,19 @@ def one_leaf(bench: Bench) -> Figures:
     yield Figure("% of a window for each round trip", 100 * rate / (WINDOW / 0.04), at_least=85)
 
 
+def first_read(bench: Bench) -> Figures:
+    """New jobs on a node that has run one, 150 ms from the grantors and beside a full mirror."""
+    _, group = bench.studio_and_cloud(150)
+    group.share("reel", 1, 1)
+    group.mirror("reel", group.peers("cloud", 1))
+    (bench.folder / "shares/reel/note.txt").write_text("text")
+    group.run("admin", "share", bench.folder / "shares/reel", "--name", "reel")
+    caps = [group.grant("reel", "node") for _ in range(6)]
+    waits = [group.time_ms("node", "cat", cap, "note.txt") for cap in caps]
+    yield Figure("round trips of the node's first job", waits[0] / 150)
+    yield Figure("round trips of the slowest later one", max(waits[1:]) / 150, at_most=2.5)
+
+
 def too_fast(bench: Bench) -> Figures:
     """A job that is 150 ms from the grantors asks for 800 reads a second, beside an idle mirror."""
     _, group = bench.studio_and_cloud(150)
@@ -258,6 +271,7 @@ SCENARIOS: list[Callable[[Bench], Figures]] = [
     far_cache,
     cold_caches,
     one_leaf,
+    first_read,
     too_fast,
     far_leader,
     loss,

@@ -334,3 +334,28 @@ fn reads_of(cluster: &Cluster, name: &str) -> u64 {
         peer["reads"].as_u64().filter(|_| devices.iter().all(|device| device["holding"] == 0))
     })
 }
+
+/// Its own way to the grantors leads nowhere, so only the mirror can have brought the routes.
+#[test]
+fn a_new_process_far_from_the_grantors_gets_its_routes_through_a_mirror() {
+    use countdown_wire::GroupStore;
+
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("f", 100)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let (agent, caps) = (cluster.agent(1), [(); 2].map(|()| cluster.grant(100)));
+    let home = countdown_wire::Home::new(&agent.home);
+    let (mut roster, mut distances) = (home.roster().unwrap().unwrap(), home.kept_distances());
+    let far = countdown_model::distance::Millis(80);
+    distances.measured.extend(roster.members.iter().map(|member| (member.device, far)));
+    eventually("the node has noted its neighbour", || {
+        home.keep_distances(&distances).ok()?;
+        agent.once_available(&format!("cat {} f", caps[0]));
+        home.kept_neighbour()
+    });
+
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    roster.members.iter_mut().for_each(|it| it.address = silent.local_addr().unwrap().to_string());
+    home.save_roster(&roster).unwrap();
+    assert_eq!(agent.once_available(&format!("cat {} f", caps[1])).stdout, noise("f", 100));
+}

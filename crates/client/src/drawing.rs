@@ -45,8 +45,19 @@ pub(crate) async fn routes(
     breadth: Breadth,
 ) -> Result<Routes, Refusal> {
     let ask = || group.query(Query::Routes { cap, path: path.clone(), breadth });
-    match with_leaf(group, cap, ask).await? {
-        Answer::Routes(routes) => Ok(routes),
-        _ => Err(unexpected()),
+    let is_first = path.is_root() && breadth <= Breadth::Brief;
+    let will_read = breadth == Breadth::First;
+    let routes = tokio::select! {
+        // In this order, as the neighbour is asked only while the link is unused.
+        biased;
+        Some(routes) = group.routes_through_neighbour(cap, will_read), if is_first => routes,
+        answer = with_leaf(group, cap, ask) => match answer? {
+            Answer::Routes(routes) => routes,
+            _ => return Err(unexpected()),
+        },
+    };
+    if is_first {
+        group.note_neighbour(&routes);
     }
+    Ok(routes)
 }

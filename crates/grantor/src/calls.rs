@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use countdown_ledger::unfinished;
 use countdown_model::command::{Command, Done, RequestId};
-use countdown_model::group::{Call, Reply};
-use countdown_model::query::{Answer, NoRoot, Query, Routes};
+use countdown_model::group::{Call, Errand, Reply};
+use countdown_model::query::{Answer, Breadth, NoRoot, Query, Routes};
 use countdown_model::team::TeamCommand;
-use countdown_model::{DeviceId, Position, Refusal, limits};
+use countdown_model::{DeviceId, Position, Refusal, SharePath, limits};
+use countdown_wire::sign_routes;
 use tokio::time::{Instant, sleep};
 
 use crate::access::Required;
@@ -160,6 +161,7 @@ impl Replica {
                 self.admit(by, Required::Member).await?;
                 Ok(Reply::Contacts(contacts.of(&devices)))
             }
+            Call::RoutesFor(errand) => self.routes_for(by, errand).await.ok_or(Refusal::NotHere),
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
         }
@@ -263,6 +265,22 @@ impl Replica {
             Some(named) => self.has_newest_since(named.share, position).await.then_some(routes),
             None => Some(routes),
         }
+    }
+
+    /// Signed routes, if `peer` is a mirror of the reader's share and they can be had at once. The reader
+    /// learns of any refusal from its own question.
+    async fn routes_for(&self, peer: DeviceId, errand: Errand) -> Option<Reply> {
+        let (Errand { reader, cap, .. }, identity) = (errand, self.identity.as_ref()?);
+        let query = Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Brief };
+        // Only the share's mirrors are answered this.
+        self.applied_routes(peer, query.clone()).await?;
+        (self.in_majority() && self.keeps_up()).then_some(())?;
+        self.queries.distances.presume(reader, peer);
+        let position = self.core.applied().position;
+        let routes = self.newest_routes(reader, query).await?;
+        (routes.terms.holder == reader).then_some(())?;
+        let signed = sign_routes(identity, (self.members.group, position), errand, &routes);
+        Some(Reply::Signed(signed))
     }
 
     async fn change(&self, by: DeviceId, change: Change) -> Result<Reply, Refusal> {

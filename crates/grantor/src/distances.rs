@@ -23,6 +23,13 @@ impl Distances {
         };
     }
 
+    /// A device that has not said otherwise is as far away as the `neighbour` that it asks through.
+    pub fn presume(&self, device: DeviceId, neighbour: DeviceId) {
+        if self.of(device) == Millis(0) {
+            self.set(device, self.of(neighbour));
+        }
+    }
+
     /// Gives the bounds on any device's distance from `asker`.
     pub fn from(&self, asker: DeviceId) -> impl Fn(DeviceId) -> Bounds {
         let (own, is_one_site) = (self.of(asker), self.0.read().is_empty());

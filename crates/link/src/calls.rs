@@ -276,6 +276,6 @@ impl<C> Open<C> {
     }
 
     fn is_command(&self) -> bool {
-        !matches!(self.call, Call::Query(_) | Call::Status | Call::Contacts(_))
+        !matches!(self.call, Call::Query(_) | Call::Status | Call::Contacts(_) | Call::RoutesFor(_))
     }
 }

@@ -76,6 +76,17 @@ pub enum Call {
     RemoveGrantor(DeviceId),
     /// [`Reply::Contacts`]: what this grantor knows of up to [`crate::limits::CONTACTS_PER_CALL`] devices.
     Contacts(Vec<DeviceId>),
+    /// [`Reply::Signed`]. For a mirror of the capability's share.
+    RoutesFor(Errand),
+}
+
+/// A holder's question for its first routes, which a peer asks for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Errand {
+    pub reader: DeviceId,
+    pub cap: CapId,
+    /// Drawn by the reader, so that no earlier answer can pass for this one.
+    pub nonce: u64,
 }
 
 /// One frame from a grantor.
@@ -132,6 +143,8 @@ pub enum Reply {
     /// The command gives a role, and may be older than one that has ended it. It was not applied. The
     /// device sends it again, with this reply's position as its floor.
     Overtaken,
+    /// Routes with this grantor's signature, for a peer to pass on as they are.
+    Signed(Vec<u8>),
 }
 
 /// What one grantor says of itself.

@@ -44,6 +44,10 @@ pub enum ToPeer {
     Insist,
     /// Replies to this leaf wait in some queue, and not for units or fetches. Free, and answered by [`FromPeer::Rivals`].
     Late { cap: CapId },
+    /// Has the peer [ask a grantor](crate::group::Errand) for the holder's routes. Only as a connection's
+    /// first frame. The peer sends the signed answer as a frame of its own, or hangs up. With `will_read`,
+    /// it asks for a unit meanwhile.
+    Routes { cap: CapId, nonce: u64, will_read: bool },
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.

@@ -12,7 +12,7 @@ use countdown_host::errands::Errands;
 use countdown_host::files;
 use countdown_link::Distances;
 use countdown_model::distance::Millis;
-use countdown_model::group::Roster;
+use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{DeviceId, GroupId, Position, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ const KEY_FILE: &str = "device.key";
 const ROSTER_FILE: &str = "group.json";
 const SEEN_FILE: &str = "seen.json";
 const LEADER_FILE: &str = "leader.json";
+const NEIGHBOUR_FILE: &str = "neighbour.json";
 const DISTANCES_FILE: &str = "distances.json";
 /// A grantor that was far, or only down, is tried again after this long.
 const DISTANCES_LAST: Duration = Duration::from_secs(3_600);
@@ -256,6 +257,15 @@ impl GroupStore for Home {
 
     fn keep_leader(&self, leader: DeviceId) -> io::Result<()> {
         self.keep(LEADER_FILE, move |home, name| home.jot(name, &Led { leader }))
+    }
+
+    fn kept_neighbour(&self) -> Option<Endpoint> {
+        self.load_if_quick(NEIGHBOUR_FILE)
+    }
+
+    fn keep_neighbour(&self, peer: &Endpoint) -> io::Result<()> {
+        let peer = peer.clone();
+        self.keep(NEIGHBOUR_FILE, move |home, name| home.save_unsynced(name, |_| Ok(peer)))
     }
 
     fn kept_distances(&self) -> Distances {

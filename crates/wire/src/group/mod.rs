@@ -10,6 +10,7 @@ mod followed;
 mod following;
 mod memory;
 mod merger;
+mod neighbour;
 mod shared;
 
 use std::io;
@@ -32,6 +33,7 @@ use crate::{Connection, Network};
 use driver::{Driver, Work};
 pub use following::Subscription;
 use merger::Merger;
+pub use neighbour::sign_routes;
 
 /// Well below the number of results that the ledger remembers for each issuer.
 const CALLS_IN_FLIGHT: usize = 256;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use countdown_link::Distances;
 use countdown_model::check::Checked;
-use countdown_model::group::Roster;
+use countdown_model::group::{Endpoint, Roster};
 use countdown_model::refill::Notice;
 use countdown_model::{CapId, DeviceId, GroupId, Position};
 use parking_lot::Mutex;
@@ -29,6 +29,13 @@ pub trait GroupStore: Send + Sync {
     fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()>;
     /// `leader` now leads. See `Group::led_by`.
     fn keep_leader(&self, _leader: DeviceId) -> io::Result<()> {
+        Ok(())
+    }
+    /// See `Group::note_neighbour`.
+    fn kept_neighbour(&self) -> Option<Endpoint> {
+        None
+    }
+    fn keep_neighbour(&self, _peer: &Endpoint) -> io::Result<()> {
         Ok(())
     }
     /// What a link has lately kept of the grantors' distances.
