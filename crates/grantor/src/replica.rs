@@ -16,8 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
 use crate::checks::applied::Applied;
-use crate::checks::versions::VersionRounds;
-use crate::checks::waiting::WaitingChecks;
+use crate::checks::waiting::{VersionRounds, WaitingChecks};
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
 use crate::lanes::{KINDS, Lanes, Places};

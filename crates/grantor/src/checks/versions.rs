@@ -8,18 +8,8 @@ use std::sync::Arc;
 
 use countdown_model::refill::Stop;
 use countdown_model::{Position, ShareId};
-use tokio::sync::watch;
 
-use super::rule::MajorityStops;
 use crate::replica::Replica;
-
-/// Numbers the requests. A round answers those that were made before it began.
-#[derive(Default)]
-pub struct VersionRounds {
-    asked: watch::Sender<u64>,
-    /// The last request answered, and what a majority stored, unless that round failed.
-    answered: watch::Sender<(u64, Option<Arc<MajorityStops>>)>,
-}
 
 impl Replica {
     /// True only if no version of `share` was acknowledged before the call, other than those that this

@@ -8,10 +8,11 @@ use countdown_model::check::Check;
 use countdown_model::group::FromGrantor;
 use countdown_model::{DeviceId, RunId};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::pacing::Pacing;
+use super::rule::MajorityStops;
 use crate::office::Outbox;
 
 /// A check, who sent it, and the way back.
@@ -32,6 +33,14 @@ struct Queue {
     checks: BTreeMap<(u64, RunId), Asked>,
     pacing: Pacing,
     next_round: Instant,
+}
+
+/// Numbers the requests for a round about versions. A round answers those that were made before it began.
+#[derive(Default)]
+pub struct VersionRounds {
+    pub asked: watch::Sender<u64>,
+    /// The last request answered, and what a majority stored, unless that round failed.
+    pub answered: watch::Sender<(u64, Option<Arc<MajorityStops>>)>,
 }
 
 impl WaitingChecks {
