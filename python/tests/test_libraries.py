@@ -142,6 +142,18 @@ def test_idle_open_files_keep_no_other_from_being_read(share, fs):
         assert files[0].read() == content[9:]
 
 
+def test_open_files_under_all_capabilities_share_one_bound(share, fs, monkeypatch):
+    monkeypatch.setattr("countdown._gateway.MAX_PARKED", 10)
+    content = bytes(range(256)) * (8 << 10)
+    caps = [share({"f": content}) for _ in range(3)]
+    assert all(fs.exists(f"{cap}/f") for cap in caps)
+    before = len(os.listdir("/proc/self/fd"))
+    with ExitStack() as stack:
+        files = [stack.enter_context(fs.open(f"{cap}/f")) for cap in caps * 20]
+        assert len(os.listdir("/proc/self/fd")) <= before + 10
+        assert all(file.read(200_000) == content[:200_000] for file in files)
+
+
 @pytest.mark.parametrize("cache", ["filecache", "simplecache"])
 def test_a_cache_that_unpacks_keeps_nothing_of_a_refused_read(cluster, share, tmp_path, cache):
     content = os.urandom(3 << 20)

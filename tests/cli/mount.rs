@@ -470,6 +470,19 @@ fn a_mount_that_is_stopped_after_unmount_ends_well_and_leaves_its_successor() {
 }
 
 #[test]
+fn unmount_runs_no_program_of_the_share_that_is_on_the_path() {
+    let cluster = Cluster::new();
+    for name in ["umount", "fusermount3"] {
+        write(cluster.path("reel").join(name), "#!/bin/sh\nexit 1\n");
+    }
+    crate::true_copies::shell(&cluster, "chmod +x reel/*");
+    cluster.share(&[]);
+    let mount = Mount::start(&cluster, 10);
+    let ran = Ran::of(cluster.agent(1).command("unmount mnt").env("PATH", mount.path("")), "");
+    assert_eq!((ran.code, mount.names("").unwrap().len()), (0, 0), "{ran:?}");
+}
+
+#[test]
 fn a_mount_that_died_with_its_janitor_is_replaced_or_unmounted() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 10)]);
