@@ -90,7 +90,7 @@ pub(super) struct Run {
     /// Where the latest piece ended, and where the furthest call or request does.
     end: u64,
     wanted_end: u64,
-    /// See [`parts::is_stream`].
+    /// See [`parts::is_stream`]. A run from a file's first block needs only to pass its header.
     pub is_stream: bool,
     spans_requests: bool,
     expects_whole_file: bool,
@@ -153,7 +153,8 @@ impl Forecast {
             run.evidence += parts::evidence(length, limits.depth);
             run.wanted_end = read.wanted_end;
         }
-        run.is_stream |= parts::is_stream(run.evidence, run.bytes + length, length);
+        run.is_stream |= parts::is_stream(run.evidence, run.bytes + length, length)
+            || (run.first == 0 && run.bytes >= LONG_BYTES);
         self.steps += u64::from(is_a_step);
         let newly_read = run.bytes + 1..=run.bytes + read.range.end - read.range.start;
         run.bytes = *newly_read.end();

@@ -200,3 +200,14 @@ async fn a_long_read_in_the_kernels_pieces_fetches_no_block_but_a_stream_of_them
         assert!(pieces > 11 || bytes_asked_for(&world) == MIB + pieces * PIECE);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_from_a_files_start_fetches_no_part_though_its_pieces_are_out_of_order() {
+    const PIECE: u64 = 128 << 10;
+    let world = World::new(1, &[("f", 2 * MIB)]);
+    let file = counted_reader(&world, 64, 100_000).await.open(&path("f")).await.unwrap();
+    for piece in [0, 1, 2, 3, 4, 5, 6, 7, 9, 8, 10, 11, 12, 13, 14, 15] {
+        file.read(piece * PIECE, PIECE).await.unwrap();
+    }
+    assert_eq!(spent_in_the_end(&world).await, 2);
+}
