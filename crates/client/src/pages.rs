@@ -29,7 +29,7 @@ pub struct FolderPage {
 
 /// Where a listing goes on, and in which version.
 pub struct PageCursor {
-    version: Capability,
+    version: Box<Capability>,
     folder: SharePath,
     place: u64,
     previous: Option<Entry>,
@@ -101,7 +101,7 @@ impl Capability {
         next: Option<u64>,
     ) -> FolderPage {
         let next = next.map(|place| PageCursor {
-            version: self.clone(),
+            version: self.clone().into(),
             folder: folder.clone(),
             place,
             previous: entries.last().cloned(),
