@@ -53,8 +53,9 @@ struct Cli {
 }
 
 /// Programs work together only if they print the same wire.
-static VERSION: LazyLock<String> =
-    LazyLock::new(|| format!("{} (wire {})", env!("CARGO_PKG_VERSION"), countdown_wire::PROTOCOL));
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (wire {})", env!("CARGO_PKG_VERSION"), countdown_wire::protocol())
+});
 const THREADS_END: Duration = Duration::from_millis(100);
 const GLOBAL: &str = "Global options";
 const AFTER_HELP: &str =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use countdown_grantor::{Added, Grantor, GrantorConfig, Merging};
 use countdown_model::group::{Endpoint, Roster};
-use countdown_model::{DeviceId, Name, Refusal, escape};
+use countdown_model::{DeviceId, Name, Refusal, Release, escape};
 use countdown_storage::FileDisk;
 use serde_json::json;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -52,6 +52,15 @@ pub enum GrantorCommand {
         /// Its key, a prefix of that, or its address
         member: String,
     },
+    /// Switch the group to the format of the grantors' release, once they all run it
+    ///
+    /// Until then a grantor can go back to the release before. Afterwards it cannot.
+    FinishUpgrade,
+    /// Turn away every program older than RELEASE, connected ones too
+    Require {
+        /// Such as 0.8.0. It replaces any earlier requirement
+        release: Release,
+    },
     /// Erase a stopped grantor's witness, so that a later copy of its home can start with --vouch
     PrepareMove,
     /// Tell this device where grantors are, if they all moved while it could not be told
@@ -93,6 +102,8 @@ impl GrantorCommand {
         let is_new = matches!(self, Self::Init { .. } | Self::Restore(_));
         let roster = match self {
             Self::Run(run) => return run.run(context).await,
+            Self::FinishUpgrade => return super::upgrades::finish(context).await,
+            Self::Require { release } => return super::upgrades::require(context, release).await,
             Self::PrepareMove => return prepare_move(context).await,
             Self::Locate(locate) => return locate.run(context).await,
             Self::Keys(keys) => return keys.run(context).await,

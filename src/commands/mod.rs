@@ -48,6 +48,7 @@ mod team;
 mod top;
 mod trim;
 mod up;
+mod upgrades;
 mod usage;
 mod version;
 

@@ -15,6 +15,7 @@ use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 
 use super::shares::TroubledWatch;
+use super::upgrades::Progress;
 use crate::context::Context;
 use crate::output::{counted, number, table, word};
 use crate::reach::{self, OwnReach, Path, Pong};
@@ -41,6 +42,7 @@ struct Report {
     peers: Peers,
     /// Files of this device that no longer match their hashes.
     withdrawn: Vec<Problem>,
+    upgrade: Progress,
 }
 
 #[derive(Default, Serialize)]
@@ -124,11 +126,19 @@ impl Status {
         let newest = answers.iter().flatten().map(|status| status.applied).max().unwrap_or(0);
         let differs = answers.iter().flatten().any(|status| status.ledger_differs);
         let stalled = answers.iter().flatten().any(|status| status.stalled);
+        // A silent grantor would hold up the question about contacts too.
+        let client = (peers.is_ok() && answers.iter().all(Result::is_ok))
+            .then(|| Client::new(group.clone()));
+        let upgrade =
+            Progress::of(&Vec::from_iter(answers.iter().flatten()), client.as_ref()).await;
+        let mut refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
+        let incompatible = refusals.find(|it| matches!(it, Refusal::Incompatible(_))).cloned();
         let rows = members.into_iter().zip(answers);
-        let failure = peers.as_ref().err().cloned();
+        let failure = peers.as_ref().err().map(|refusal| incompatible.unwrap_or(refusal.clone()));
         let serves = context.home.library_dir().exists();
         let report = Report {
             group: group.roster().group,
+            upgrade,
             majority: peers.is_ok(),
             leader,
             grantors: rows
@@ -203,6 +213,7 @@ impl Report {
         if this_device.is_some() && has_far_peers && countdown_wire::lacks_bbr() {
             lines.push(NO_BBR.into());
         }
+        lines.extend(self.upgrade.lines());
         if !self.withdrawn.is_empty() || !troubled_watches.is_empty() {
             lines.push(String::new());
             lines.extend(troubled_watches.iter().map(TroubledWatch::to_string));

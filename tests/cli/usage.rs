@@ -27,7 +27,7 @@ fn the_version_names_the_release_and_the_wire() {
     let printed = Sandbox::new().device("new").ok("--version");
     let release = printed.split(' ').nth(1).unwrap();
     assert!(release != "0.1.0" && include_str!("../../CHANGELOG.md").contains(release));
-    assert!(printed.ends_with(&format!("(wire {})", countdown_wire::PROTOCOL)), "{printed}");
+    assert!(printed.ends_with(&format!("(wire {})", countdown_wire::protocol())), "{printed}");
 }
 
 #[test]

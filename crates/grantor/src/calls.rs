@@ -162,6 +162,7 @@ impl Replica {
                 Ok(Reply::Contacts(contacts.of(&devices)))
             }
             Call::RoutesFor(errand) => self.routes_for(by, errand).await.ok_or(Refusal::NotHere),
+            Call::FinishUpgrade => self.change(by, Change::FinishUpgrade).await,
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
         }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::DeviceId;
-use countdown_model::group::Hello;
+use countdown_model::group::{FromGrantor, Hello};
 use countdown_model::limits::STRANGER_FRAME_BYTES;
-use countdown_wire::{Connection, Laggards, Listener, file_limit};
+use countdown_model::release::require_spoken;
+use countdown_wire::{Connection, Laggards, Listener, decode, file_limit};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -65,7 +66,16 @@ impl Node {
     async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {
         // Each kind of caller lifts this once it knows the key.
         connection.reader.set_limit(STRANGER_FRAME_BYTES);
-        match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
+        let hello = timeout(HELLO_LIMIT, connection.reader.frame()).await??;
+        if let Err(refusal) = require_spoken(connection.wire) {
+            // Every release reads this frame. To another grantor it is the `Err` that ends an opening.
+            let farewell = FromGrantor::Closing(refusal);
+            if self.knows(connection.remote) {
+                drop(self.contacts.visit(connection.remote, connection.callers_release));
+            }
+            return timeout(HELLO_LIMIT, connection.writer.send(&farewell)).await?;
+        }
+        match decode(&hello)?.0 {
             Hello::Replica => members::server::serve(self, connection).await,
             Hello::Device { group, seen, release } => {
                 devices::serve(&self, connection, serial, group, seen, release).await

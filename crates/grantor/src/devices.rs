@@ -196,6 +196,7 @@ enum RareEvent {
     Broken,
     NewRoster,
     NewLeader,
+    NewRequirement,
     SilenceCheck,
     StrangerCheck,
 }
@@ -238,6 +239,15 @@ impl<'a> Session<'a> {
                         return Ok(Refusal::Unavailable("notices were missed; connect again".into()));
                     }
                     RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
+                    RareEvent::NewRequirement => {
+                        let (required, position) = *replica.core.required.borrow();
+                        if let Some(release) = required {
+                            self.send(writer, &FromGrantor::Required { release, position })?;
+                        }
+                        if let (Err(refusal), false) = (self.require_recent(), self.follows.is_empty()) {
+                            return Ok(refusal);
+                        }
+                    }
                     RareEvent::NewLeader if self.watches_leader == Some(false) => {}
                     RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.leader.borrow()))?,
                     RareEvent::StrangerCheck if self.is_known() || self.is_invited() => {}
@@ -281,6 +291,11 @@ impl<'a> Session<'a> {
         self.visit.is_some()
     }
 
+    /// An older program may only ask for the status, and settle and end its run.
+    fn require_recent(&self) -> Result<(), Refusal> {
+        self.release.meets(self.replica.core.required.borrow().0)
+    }
+
     fn is_invited(&self) -> bool {
         self.invitation.is_some_and(|secret| self.replica.may_join(self.device, &secret).is_ok())
     }
@@ -309,6 +324,21 @@ impl<'a> Session<'a> {
             }
             Ok(ToGrantor::UnwatchLeader) => {
                 self.watches_leader = self.watches_leader.and(Some(false))
+            }
+            Ok(ToGrantor::Follow(_)) if let Err(refusal) = self.require_recent() => {
+                return Ok(Err(refusal));
+            }
+            Ok(ToGrantor::Call { id, call })
+                if !matches!(call, Call::Status | Call::Command(_, Command::EndRun { .. }))
+                    && let Err(refusal) = self.require_recent() =>
+            {
+                self.refuse(writer, id, refusal)?
+            }
+            Err(_)
+                if self.release > Release::THIS
+                    && let Some(id) = id_of_call(&frame) =>
+            {
+                self.refuse(writer, id, too_new_for_this(self.release))?
             }
             Ok(ToGrantor::Follow(cap)) => {
                 if self.follows.insert(cap) && self.follows.len() > limits::FOLLOWED {
@@ -382,6 +412,11 @@ impl<'a> Session<'a> {
         self.send(writer, &FromGrantor::MajorityDistance(news))
     }
 
+    fn refuse(&mut self, writer: &mut FrameWriter, id: u64, refusal: Refusal) -> io::Result<()> {
+        let position = *self.replica.core.position.borrow();
+        self.send(writer, &FromGrantor::Reply { id, position, result: Err(refusal) })
+    }
+
     fn send(&mut self, writer: &mut FrameWriter, message: &FromGrantor) -> io::Result<()> {
         self.is_seated |= matches!(message, FromGrantor::Seat(_));
         match message {
@@ -427,7 +462,8 @@ impl<'a> Session<'a> {
         let broken = stream::once(async move { outbox.broken.notified().await });
         let rosters = changes(self.replica.core.roster.subscribe(), RareEvent::NewRoster);
         let checks = every(SILENCE_LIMIT, RareEvent::SilenceCheck);
-        stream::select_all([broken.map(|()| RareEvent::Broken).boxed(), rosters, checks])
+        let required = changes(self.replica.core.required.subscribe(), RareEvent::NewRequirement);
+        stream::select_all([broken.map(|()| RareEvent::Broken).boxed(), rosters, checks, required])
     }
 
     fn detach(&mut self) {
@@ -502,6 +538,19 @@ fn changes<T: Send + Sync + 'static>(
         watched.changed().await.ok().map(|()| (event, watched))
     };
     stream::unfold(watched, next).boxed()
+}
+
+/// The id of a call that may not decode. [`ToGrantor::Call`] is variant 0.
+fn id_of_call(frame: &[u8]) -> Option<u64> {
+    postcard::take_from_bytes(frame.strip_prefix(&[0])?).ok().map(|(id, _)| id)
+}
+
+fn too_new_for_this(release: Release) -> Refusal {
+    Refusal::Incompatible(format!(
+        "this program is too new for a grantor: it is release {release}, and release {} does not \
+         know this request; upgrade the grantors first",
+        Release::THIS
+    ))
 }
 
 fn decode_frame(frame: &[u8]) -> Result<ToGrantor, Refusal> {

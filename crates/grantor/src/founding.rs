@@ -119,6 +119,11 @@ pub async fn remove(group: &Group, member: DeviceId) -> Result<(), Refusal> {
     group.call(Call::RemoveGrantor(member)).await.map(drop)
 }
 
+/// Puts the format of the grantors' release in force, if they all run the same one.
+pub async fn finish_upgrade(group: &Group) -> Result<(), Refusal> {
+    group.call(Call::FinishUpgrade).await.map(drop)
+}
+
 fn fresh_group(network: &dyn Network) -> GroupId {
     GroupId((u128::from(network.random()) << 64 | u128::from(network.random())).to_le_bytes())
 }

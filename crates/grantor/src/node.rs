@@ -146,6 +146,9 @@ impl Node {
         let Phase { members, log, replica, trouble, outvoted, .. } = self.phase.borrow().clone();
         let held_back = || ReplicaStatus {
             release: countdown_model::Release::THIS,
+            format: None,
+            newest_format: countdown_ledger::FORMAT,
+            required: None,
             role: if members.is_some() { Role::Recovering } else { Role::Learner },
             term: log.and_then(|log| log.term().ok()).unwrap_or(0),
             applied: 0,

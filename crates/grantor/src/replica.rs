@@ -92,6 +92,7 @@ impl Replica {
             position: watch::Sender::new(state.position()),
             applied: Mutex::new(Applied::of(&state, state.position())),
             roster: watch::Sender::new(state.head.roster()),
+            required: watch::Sender::new((state.ledger.required_release(), state.position())),
             state: RwLock::new(state),
             backlog: Mutex::default(),
             office: Office::new(
@@ -223,6 +224,9 @@ impl Replica {
         let stalled = role == Role::Leader && *self.stalled.lock() == Some(self.term());
         ReplicaStatus {
             release: countdown_model::Release::THIS,
+            format: Some(self.core.applied().format),
+            newest_format: countdown_ledger::FORMAT,
+            required: self.core.required.borrow().0,
             role,
             term: self.term(),
             applied: *self.core.position.borrow(),

@@ -12,10 +12,10 @@
 //!   `Done` and `Refusal`, with all that they hold. A stored enum may gain variants at its end.
 //! - **A changed rule** keeps its old branch under `if self.replays_format8()`. That holds only while
 //!   entries of format 8 or earlier are replayed. A new kind of step or command needs no such branch.
-//! - **The switch** is the first [`Ledger::begin_epoch`], which every leader logs before anything
-//!   else. It calls `Ledger::enter_format`, which empties the new parts. Fill a new index from the older
-//!   state there. Before the switch a new part differs with the snapshot that a replica started
-//!   from, so no old branch may read it, and replicas compare no digests.
+//! - **The switch** is the first epoch of the new format, which `grantor finish-upgrade` has the leader
+//!   log. Until then [`Ledger::format`] is written, byte for byte as the release before writes it.
+//!   The switch calls `Ledger::enter_format`, which empties the new parts. Fill a new index from the older
+//!   state there. Before the switch a new part is not stored, so no old branch may read it.
 //! - **A restore** keeps only what `Ledger::restored_as` copies. The ledger that it starts from may be
 //!   of any format.
 //! - **Refusals** may be reworded freely: the log holds the leader's words. A check that needs
@@ -55,7 +55,7 @@ impl Ledger {
     /// Writes the whole state. Replicas that applied the same entries write the same bytes.
     pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
         writer.write_all(MAGIC)?;
-        writer.write_all(&u32::from(FORMAT).to_le_bytes())?;
+        writer.write_all(&u32::from(self.format()).to_le_bytes())?;
         let contents = Contents { rules: self.rules, parts: Vec::new() };
         let (hasher, buffer) = (blake3::Hasher::new(), Vec::new());
         let mut encoder = Encoder { writer, hasher, buffer, fault: None, contents };

@@ -123,7 +123,7 @@ impl<C> Calls<C> {
 
     pub fn add(&mut self, call: Call, asked: Instant, caller: C) {
         let limit = match call {
-            Call::AddGrantor(_) | Call::RemoveGrantor(_) => MEMBERSHIP_LIMIT,
+            Call::AddGrantor(_) | Call::RemoveGrantor(_) | Call::FinishUpgrade => MEMBERSHIP_LIMIT,
             _ => CALL_LIMIT,
         };
         let deadline = asked.max(self.answered.unwrap_or(asked)) + limit;

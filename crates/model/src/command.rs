@@ -217,6 +217,15 @@ pub enum Command {
     GrantEdit { share: Name, issue: Issue, writes: u64 },
     /// `Issued`. Likewise, from either half of an edit capability.
     DelegateEdit { parent: CapId, issue: Issue, writes: u64, pooled: bool },
+    /// `Started`. Like `StartRun`, from a program that states its release.
+    StartRunOf {
+        previous: Option<RunId>,
+        location: RunLocation,
+        address: String,
+        release: crate::Release,
+    },
+    /// `Ok`. Turns older programs away, in place of any earlier requirement. For administrators.
+    RequireRelease(crate::Release),
 }
 
 impl Command {

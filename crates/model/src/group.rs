@@ -78,6 +78,8 @@ pub enum Call {
     Contacts(Vec<DeviceId>),
     /// [`Reply::Signed`]. For a mirror of the capability's share.
     RoutesFor(Errand),
+    /// [`Reply::Done`]. Puts the grantors' newest format in force. For administrators. Safe to repeat.
+    FinishUpgrade,
 }
 
 /// A holder's question for its first routes, which a peer asks for it.
@@ -122,6 +124,9 @@ pub enum FromGrantor {
     /// How far this grantor is from its nearest majority, which each check waits for. It is 0 until
     /// said otherwise. Sent to those that make checks.
     MajorityDistance(Millis),
+    /// The oldest release that the group works with, as of `position`. Sent soon and at each change,
+    /// once there is one.
+    Required { release: crate::Release, position: Position },
 }
 
 /// The leader that a grantor last accepted. It may have died since.
@@ -165,6 +170,11 @@ pub struct ReplicaStatus {
     pub stalled: bool,
     /// Why it is held back or failing, and what an operator can do.
     pub trouble: Option<String>,
+    /// The stored format that is in force, unless it is held back.
+    pub format: Option<u8>,
+    /// The newest that its program knows.
+    pub newest_format: u8,
+    pub required: Option<crate::Release>,
 }
 
 /// A grantor's part in its group.

@@ -42,7 +42,7 @@ mod overlap;
 mod path;
 mod receipt;
 mod refusal;
-mod release;
+pub mod release;
 mod round_trip;
 mod routes;
 mod scope;

@@ -117,6 +117,9 @@ pub enum Refusal {
     /// Among grantors: the command came late, so its sender must send it again. It is not logged.
     #[error("a later command may have overtaken this one")]
     Overtaken,
+    /// A program is too old or too new for another. The text says which to upgrade.
+    #[error("{0}")]
+    Incompatible(String),
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -173,6 +176,7 @@ impl Refusal {
             | Self::UnknownCapability
             | Self::NotYours
             | Self::NoLeafYet
+            | Self::Incompatible(_)
             | Self::Denied(_) => Outcome::Denied,
             Self::Exhausted | Self::TooFewLeft { .. } => Outcome::Exhausted,
             Self::NoMajority

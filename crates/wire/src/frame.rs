@@ -9,7 +9,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use countdown_model::{DeviceId, encode_into, limits};
+use countdown_model::release::{WIRES, Wire};
+use countdown_model::{DeviceId, Release, encode_into, limits};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -36,6 +37,11 @@ thread_local! {
 pub struct Connection {
     /// The key that the other end has proven.
     pub remote: DeviceId,
+    /// The newest wire that both ends know. A listener must turn away one that it
+    /// [no longer speaks](countdown_model::release::require_spoken).
+    pub wire: Wire,
+    /// The release of the end that dialed, by its own word.
+    pub callers_release: Release,
     pub reader: FrameReader,
     pub writer: FrameWriter,
     pub(crate) call: Call,
@@ -78,6 +84,8 @@ impl Connection {
         let (read, write) = tokio::io::split(stream);
         Self {
             remote,
+            wire: *WIRES.end(),
+            callers_release: Release::THIS,
             reader: FrameReader::new(read),
             writer: FrameWriter::new(write),
             call: Call::default(),

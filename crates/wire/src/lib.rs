@@ -31,5 +31,5 @@ pub use progress::Progress;
 pub use reach::{Leg, Legs, RECEIVE_BYTES, Standby};
 pub use throttle::Throttle;
 pub use tls::{
-    ENCRYPT_AHEAD, KnownNames, Laggards, NameStore, PROTOCOL, Tls, file_limit, next_socket, tuned,
+    ENCRYPT_AHEAD, KnownNames, Laggards, NameStore, Tls, file_limit, next_socket, protocol, tuned,
 };

@@ -54,7 +54,7 @@ async fn a_listener_of_another_release_is_named_as_such() {
     let endpoint = Endpoint { device, address };
     let (_open, dialed) = tokio::join!(refuse, tls.dial(&endpoint));
     let error = dialed.err().unwrap();
-    assert!(error.to_string().contains("another release"), "{error}");
+    assert!(error.to_string().contains("an older release than this program"), "{error}");
 }
 
 #[tokio::test]

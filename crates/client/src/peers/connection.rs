@@ -239,7 +239,7 @@ impl Task {
             FromPeer::Stalled { id } => scheduler.on_stalled(self.id, id, now),
             FromPeer::Closing(refusal) => {
                 // Every read is told why the peer did not take the connection.
-                while let (Refusal::Unavailable(_), Some(id)) =
+                while let (Refusal::Unavailable(_) | Refusal::Incompatible(_), Some(id)) =
                     (&refusal, scheduler.oldest_request(self.id, now))
                 {
                     let head = FromPeer::Refused { id, refusal: refusal.clone() };
@@ -287,6 +287,7 @@ pub fn escaped(mut refusal: Refusal) -> Refusal {
     if let Refusal::BadInput(text)
     | Refusal::NoSuchName(text)
     | Refusal::Denied(text)
+    | Refusal::Incompatible(text)
     | Refusal::Unheld(text)
     | Refusal::Unavailable(text) = &mut refusal
     {

@@ -19,6 +19,7 @@ pub struct Applied {
     pub voters: Vec<DeviceId>,
     pub roster: Roster,
     pub admissions: Admissions,
+    pub format: countdown_ledger::Format,
     serving: ServingRuns,
     stopped: StoppedLines,
 }
@@ -33,6 +34,7 @@ impl Applied {
             voters: state.head.membership.voter_ids().collect(),
             roster: state.head.roster(),
             admissions: state.ledger.admissions(),
+            format: state.ledger.format(),
             serving: state.ledger.serving_runs().clone(),
             stopped: state.ledger.stopped_lines().clone(),
         })

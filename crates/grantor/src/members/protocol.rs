@@ -4,10 +4,11 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use countdown_ledger::{FORMAT, Format};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::distance::Millis;
 use countdown_model::group::{Endpoint, Hello, Roster};
-use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
+use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal, Release};
 use countdown_storage::{Incoming, SnapshotInfo};
 use countdown_wire::{Connection, Network, Rank};
 use openraft::raft::{
@@ -122,6 +123,20 @@ pub enum Request {
     Positions,
     /// `MajorityDistance`, if the receiver has a majority.
     MajorityDistance,
+    /// `Program`, also from a grantor that is held back.
+    Program,
+}
+
+/// What a member runs.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Program {
+    pub release: Release,
+    /// The newest that it knows.
+    pub format: Format,
+}
+
+impl Program {
+    pub const THIS: Self = Self { release: Release::THIS, format: FORMAT };
 }
 
 /// How far a member has come. Each is 0 if there is none.
@@ -147,6 +162,8 @@ pub enum Change {
     Remove(DeviceId),
     /// Like `Remove`, but leaves a key alone that is a member.
     FinishRemoval(DeviceId),
+    /// It changes no member, but none may change meanwhile.
+    FinishUpgrade,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -178,6 +195,7 @@ pub enum Response {
     Stops(StoredStops),
     Positions(Positions),
     MajorityDistance(Millis),
+    Program(Program),
 }
 
 /// A follower's answer to entries.

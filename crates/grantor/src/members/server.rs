@@ -285,6 +285,7 @@ async fn answer(
             let (position, result) = replica?.execute_as_leader(by, id, command).await?;
             Response::Executed(position, result)
         }
+        Request::Program => Response::Program(protocol::Program::THIS),
         Request::Digests => Response::Digests(replica?.core.digests.history()),
         Request::Stops { base } => Response::Stops(replica?.log.stops_beyond(base)?),
         Request::Positions => Response::Positions(Positions {

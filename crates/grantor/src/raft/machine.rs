@@ -34,6 +34,8 @@ pub struct Core {
     /// Replaced under the lock of `state` too.
     pub applied: Mutex<Arc<Applied>>,
     pub roster: watch::Sender<Roster>,
+    /// The release that the ledger requires, and a position at which it did.
+    pub required: watch::Sender<(Option<countdown_model::Release>, Position)>,
     pub backlog: Mutex<Backlog>,
     pub office: Office,
     pub counters: Arc<Counters>,
@@ -116,6 +118,10 @@ impl Core {
     fn publish(&self, state: &State, published_at: Position) {
         let applied = Applied::of(state, published_at);
         *self.applied.lock() = applied;
+        let required = state.ledger.required_release();
+        if self.required.borrow().0 != required {
+            self.required.send_replace((required, state.position()));
+        }
         self.position.send_replace(state.position());
     }
 

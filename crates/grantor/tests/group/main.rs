@@ -19,6 +19,7 @@ mod outages;
 mod paused;
 mod quiet;
 mod recovery;
+mod releases;
 mod replaced;
 mod rush;
 mod serving;

@@ -5,6 +5,7 @@ pub(crate) mod invitations;
 pub(crate) mod issuers;
 pub(crate) mod limits;
 pub(crate) mod relays;
+mod releases;
 pub(crate) mod removal;
 pub(crate) mod removal_slices;
 pub(crate) mod role_reviews;

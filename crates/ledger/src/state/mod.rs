@@ -44,7 +44,7 @@ use countdown_catalogue::usage::PastUsage;
 use countdown_catalogue::watches::Watches;
 use countdown_counts::Caps;
 use countdown_model::refill::Epoch;
-use countdown_model::{DeviceId, GroupId, Hash, ShareId};
+use countdown_model::{DeviceId, GroupId, Hash, Release, RunId, ShareId};
 use countdown_tables::{DeviceRef, Slot, Table};
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,7 @@ ledger_of_parts! {
     47 => issued_by_request: IssuedByRequest,
     /// The capabilities whose issuers have yet to confirm that they have the ids.
     81 => provisional: OrdSet<Slot>,
+    170 => required_release: Option<Release>,
 
     // Shares and their versions
     3 => shares: Shares,
@@ -160,6 +161,8 @@ ledger_of_parts! {
 
     // Units on peers
     7 => runs: Table<Run>,
+    /// Of the runs that are serving.
+    171 => run_releases: imbl::OrdMap<RunId, Release>,
     8 => stand_ins: StandIns,
     9 => credits: Credits,
     /// See `Ledger::inherited_window`.
@@ -299,9 +302,14 @@ impl Ledger {
         self.rules <= 8
     }
 
-    /// Whether this release's own rules are in force. Until then, its new parts hold only what came
+    /// The format that it is stored in, and that its next leader keeps to.
+    pub fn format(&self) -> Format {
+        self.rules.max(parts::FIRST_ROLLING_FORMAT)
+    }
+
+    /// Whether the rules of [`Self::format`] are in force. Until then, its new parts hold only what came
     /// after each replica's own snapshot, so replicas may differ in them.
     pub fn has_present_rules(&self) -> bool {
-        self.rules == parts::FORMAT
+        self.rules == self.format()
     }
 }

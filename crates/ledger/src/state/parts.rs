@@ -11,8 +11,11 @@ pub type Format = u8;
 /// The number under which a part is stored.
 pub type Tag = u16;
 
-/// The format that this release writes.
+/// The newest format that this release knows.
 pub const FORMAT: Format = 9;
+/// A leader puts this format in force by itself, as no earlier program can be a member beside it.
+/// Each later one waits for an administrator.
+pub const FIRST_ROLLING_FORMAT: Format = 9;
 /// The crate `upgrade` converts the one before.
 pub const OLDEST_FORMAT: Format = 3;
 
@@ -49,7 +52,8 @@ pub fn added_by(format: Format) -> RangeInclusive<Tag> {
         6 => 34..=45,
         7 => 46..=80,
         8 => 81..=113,
-        _ => 114..=Tag::MAX,
+        9 => 114..=199,
+        _ => 200..=Tag::MAX,
     }
 }
 
@@ -87,13 +91,16 @@ macro_rules! ledger_of_parts {
                 }
             }
 
-            /// Gives each part to `out`, with its tag.
+            /// Gives each part of its format to `out`, with its tag.
             pub(crate) fn write_parts(&self, out: &mut impl PartWriter) -> std::io::Result<()> {
                 out.write_part(1, &self.group)?;
                 out.write_part(6, &self.caps)?;
                 let leaves = self.runs.iter().flat_map(|(_, run)| run.leaves.iter().flatten());
                 out.write_part(parts::RESERVES, &self.caps.reserves(leaves.copied()))?;
-                $(out.write_part($tag, &self.$name)?;)*
+                let last = *parts::added_by(self.format()).end();
+                $(if $tag <= last {
+                    out.write_part($tag, &self.$name)?;
+                })*
                 Ok(())
             }
 

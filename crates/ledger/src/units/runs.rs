@@ -2,7 +2,7 @@
 
 use countdown_model::command::{Done, RunLocation};
 use countdown_model::limits::RUNS_HOLDING;
-use countdown_model::{DeviceId, Refusal, RunId};
+use countdown_model::{DeviceId, Refusal, Release, RunId};
 use countdown_tables::{DeviceRef, Found, Slot};
 
 use crate::call::{Call, Effects};
@@ -49,7 +49,9 @@ impl Ledger {
         previous: Option<RunId>,
         location: RunLocation,
         address: &str,
+        release: Option<Release>,
     ) -> Result<Done, Refusal> {
+        release.unwrap_or(Release::UNSTATED).meets(self.required_release)?;
         if address.len() > ADDRESS_BYTES {
             return Err(Refusal::over_limit("bytes in an address", ADDRESS_BYTES));
         }
@@ -85,6 +87,7 @@ impl Ledger {
         device.runs.push(run);
         device.latest_run = Some(id);
         self.serving.0.insert(id, device.key);
+        self.run_releases.extend(release.map(|release| (id, release)));
         self.set_address(call.by, Some(address.into()));
         Ok(Done::Started(id))
     }
@@ -137,6 +140,7 @@ impl Ledger {
     fn supersede(&mut self, run: Slot, effects: &mut Effects) {
         if !std::mem::replace(&mut self.runs[run].superseded, true) {
             self.serving.0.remove(&self.runs.serial(run));
+            self.run_releases.remove(&self.runs.serial(run));
             effects.superseded.push(self.runs.serial(run));
         }
         if !self.owes_claims(run) {

@@ -251,8 +251,12 @@ impl Ledger {
                 self.record_sent(call, files, AuditAction::Unconfirmed)
             }
             Command::StartRun { previous, location, address } => {
-                self.start_run(call, *previous, *location, address)
+                self.start_run(call, *previous, *location, address, None)
             }
+            Command::StartRunOf { previous, location, address, release } => {
+                self.start_run(call, *previous, *location, address, Some(*release))
+            }
+            Command::RequireRelease(release) => self.require_release(call, *release),
             Command::EndRun { run } => Ok(self.end_run(call, *run)),
         }
     }

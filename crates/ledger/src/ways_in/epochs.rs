@@ -11,7 +11,7 @@ use countdown_tables::Slot;
 use crate::call::Effects;
 use crate::state::Ledger;
 use crate::state::credit::SealKey;
-use crate::state::parts::{FORMAT, Format, Tag, added_by};
+use crate::state::parts::{FIRST_ROLLING_FORMAT, FORMAT, Format, Tag, added_by};
 use crate::units::credit::within;
 
 impl Ledger {
@@ -43,13 +43,16 @@ impl Ledger {
     }
 
     /// Puts the rules of `format` in force, if they are not yet. So each format is entered once in a
-    /// group's life, at the same entry on every replica. A new or restored group starts in the newest.
+    /// group's life, at the same entry on every replica. A new group starts in the newest.
     pub(crate) fn enter_format(&mut self, format: Format) {
         for next in self.rules + 1..=format {
             self.clear_parts(added_by(next));
             self.rules = next;
-            // No program that could ask for these results can connect.
-            self.requests = Default::default();
+            // No program that could ask for these results can connect. After any later switch one
+            // can, and a repeat of its command must not be applied again.
+            if next <= FIRST_ROLLING_FORMAT {
+                self.requests = Default::default();
+            }
             match next {
                 4 => self.enter_format4(),
                 5 => self.enter_format5(),

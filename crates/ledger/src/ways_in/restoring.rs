@@ -86,7 +86,8 @@ impl Ledger {
         ledger.scopes.trim();
         let (teams, turnover) = (take(&mut ledger.teams), take(&mut ledger.turnover));
         let trail_index = take(&mut ledger.trail_index);
-        ledger.enter_format(FORMAT);
+        // A backup that is taken amid an upgrade must serve on the way back too.
+        ledger.enter_format(self.format());
         ledger.clear_parts(*added_by(5).start()..=Tag::MAX);
         (ledger.teams, ledger.turnover) = (teams, turnover);
         match self.replays_format7() {
@@ -101,6 +102,7 @@ impl Ledger {
         if group == self.group {
             ledger.receivers = self.receivers.clone();
         }
+        ledger.required_release = self.required_release;
         ledger.payers = self.payers.clone();
         ledger.suspended = self.suspended.clone();
         ledger.resumed = self.resumed.clone();

@@ -11,7 +11,7 @@ use countdown_model::following::NEWEST;
 use countdown_model::limits::{COMMAND_BYTES, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
 use countdown_model::team::TeamCommand;
 use countdown_model::writing::{CREATES, OVERWRITES};
-use countdown_model::{Name, Refusal};
+use countdown_model::{Name, Refusal, Release};
 use countdown_tables::DeviceRef;
 
 use crate::call::unfinished;
@@ -42,6 +42,12 @@ impl Ledger {
             return Err(unfinished());
         }
         match (&request.command, self.admission(request.by)) {
+            (Command::RequireRelease(release), Admission::Admin) if *release > Release::THIS => {
+                Err(Refusal::BadInput(format!(
+                    "the leading grantor runs release {}, which is older; upgrade the grantors first",
+                    Release::THIS
+                )))
+            }
             (
                 Command::Invite { name, .. } | Command::InviteRelay { name, .. },
                 Admission::Admin,

@@ -124,3 +124,17 @@ fn a_replica_that_has_built_many_records_gets_an_equal_copy_of_its_leaders_ledge
         assert!(served < 100, "no copy came");
     }
 }
+
+#[test]
+fn a_command_that_is_repeated_across_a_later_switch_of_format_applies_once() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 100);
+    let (request, top_up) = (world.next_request(), Command::TopUp { cap, reads: 5 });
+    let first = world.send("owner", request, &top_up);
+    let (position, by) = (request.floor + 10, key("owner"));
+    let mut ledger = world.ledger.clone();
+    ledger.begin_epoch_of(FORMAT + 1, position);
+    let repeat = countdown_ledger::Request { position, at_unix_ms: 0, by, id: request, command: top_up };
+    assert_eq!(ledger.command(&repeat), first);
+    assert_eq!(view(&ledger, cap).units.granted, 105);
+}

@@ -36,6 +36,7 @@ pub async fn connect(
         tracing::debug!(grantor = %member, %error, "no connection to a grantor");
         match error.kind() {
             io::ErrorKind::ResourceBusy => Failure::NoRoom(unreachable(&member, &error)),
+            io::ErrorKind::Unsupported => Failure::Refused(unreachable(&member, &error)),
             io::ErrorKind::TimedOut => Failure::TimedOut,
             io::ErrorKind::NotConnected => Failure::Unanswered,
             _ => Failure::Lost,
@@ -57,7 +58,7 @@ async fn wait_in_queue(
         // Its place in the listener's queue costs nothing to keep. The network bounds that wait.
         Err(_) if rank.is_of_crowd() => {
             dialing.await.map_err(|error| match error.kind() {
-                io::ErrorKind::ResourceBusy => error,
+                io::ErrorKind::ResourceBusy | io::ErrorKind::Unsupported => error,
                 // A crowded listener may just hang up on those that it had no time for.
                 _ => io::Error::new(io::ErrorKind::TimedOut, error),
             })?
@@ -118,7 +119,12 @@ pub async fn call(
 /// The refusal for a grantor that gave no answer.
 pub fn unreachable(member: &Endpoint, error: &io::Error) -> Refusal {
     let address = countdown_model::escape(&member.address);
-    Refusal::Unavailable(format!("the grantor at {address} does not answer: {error}"))
+    match error.kind() {
+        io::ErrorKind::Unsupported => Refusal::Incompatible(format!(
+            "this program is too new for the grantor at {address}: {error}"
+        )),
+        _ => Refusal::Unavailable(format!("the grantor at {address} does not answer: {error}")),
+    }
 }
 
 #[cfg(test)]

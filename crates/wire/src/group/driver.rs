@@ -1,6 +1,6 @@
 //! The task behind a [`super::Group`]. It holds the sockets, and does what the [`Link`] says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -64,6 +64,8 @@ pub struct Driver {
     connections: BTreeMap<DeviceId, Connection>,
     /// The distance that each grantor was last told.
     told: BTreeMap<DeviceId, Millis>,
+    /// The grantors whose releases cannot talk with this one.
+    incompatible: BTreeSet<DeviceId>,
     detour: Detour,
     subscriber: Option<mpsc::UnboundedSender<RefillEvent>>,
 }
@@ -81,6 +83,7 @@ impl Driver {
             dials: BTreeMap::new(),
             connections: BTreeMap::new(),
             told: BTreeMap::new(),
+            incompatible: BTreeSet::new(),
             detour: Detour::default(),
             subscriber: None,
         }
@@ -182,17 +185,33 @@ impl Driver {
             _ if !self.link.holds(device).0 => {}
             Ok(Dialed::Connected(connection)) => self.greet(device, connection),
             Ok(Dialed::Welcomed(Welcomed { connection, roster, position, leader, round_trip })) => {
+                self.incompatible.remove(&device);
                 self.connections.insert(device, connection);
                 self.link.on_welcome(now(), device, round_trip, leader);
                 self.memory.learn(roster, position);
             }
             Err(failure) => {
+                let failure = self.weigh(device, failure);
                 self.link.on_dial_failed(now(), device, failure);
                 if self.link.round_trip().is_none() {
                     self.memory.add_kept_members();
                 }
             }
         }
+    }
+
+    /// A grantor of another release ends the calls only if too few others are left for a majority.
+    fn weigh(&mut self, device: DeviceId, failure: Failure) -> Failure {
+        let Failure::Refused(Refusal::Incompatible(why)) = failure else { return failure };
+        self.incompatible.insert(device);
+        let members = &self.shared.roster.lock().members;
+        let usable = members.iter().filter(|it| !self.incompatible.contains(&it.device)).count();
+        let has_hope = 2 * usable > members.len();
+        Failure::Refused(if has_hope {
+            Refusal::Unavailable(why)
+        } else {
+            Refusal::Incompatible(why)
+        })
     }
 
     fn greet(&mut self, device: DeviceId, mut connection: Connection) {

@@ -16,6 +16,8 @@ pub struct Memory {
     shared: Arc<Shared>,
     /// The position at which the roster was last given.
     roster_at: Position,
+    /// Likewise for the required release.
+    required_at: Position,
     /// The roster has changed since this was last cleared.
     pub roster_is_new: bool,
     /// The highest position that is known to be committed.
@@ -32,6 +34,7 @@ impl Memory {
         Self {
             shared,
             roster_at: seen,
+            required_at: 0,
             roster_is_new: true,
             seen,
             seen_kept: (seen, Instant::now()),
@@ -51,6 +54,10 @@ impl Memory {
             FromGrantor::Reply { result, .. }
                 if result.as_ref().is_err_and(Refusal::is_undecided) => {}
             FromGrantor::Reply { position, .. } => self.saw(*position, true),
+            &FromGrantor::Required { release, position } if position >= self.required_at => {
+                self.required_at = position;
+                self.shared.required.send_replace(Some(release));
+            }
             FromGrantor::Notice { position, .. } => self.saw(*position, false),
             _ => {}
         }

@@ -23,8 +23,8 @@ use countdown_model::command::{Command, Done, RequestId, RequestName};
 use countdown_model::group::{Call, Endpoint, ReplicaStatus, Reply, Roster};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::Batch;
-use countdown_model::{DeviceId, Position, Refusal, RunId};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use countdown_model::{DeviceId, Position, Refusal, Release, RunId};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use self::shared::Shared;
@@ -95,6 +95,11 @@ impl Group {
     /// The leader, as last heard.
     pub fn leader(&self) -> Option<DeviceId> {
         *self.0.shared.leader.lock()
+    }
+
+    /// The oldest release that the group works with, as last heard.
+    pub fn required_release(&self) -> watch::Receiver<Option<Release>> {
+        self.0.shared.required.subscribe()
     }
 
     /// The network that this device uses.
@@ -239,6 +244,7 @@ impl Group {
             grace: Default::default(),
             merger,
             followed,
+            required: Default::default(),
             ends_access,
         };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);

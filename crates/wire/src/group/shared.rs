@@ -9,8 +9,9 @@ use countdown_link::Distances;
 use countdown_model::check::Checked;
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::refill::Notice;
-use countdown_model::{CapId, DeviceId, GroupId, Position};
+use countdown_model::{CapId, DeviceId, GroupId, Position, Release};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::followed::Followed;
@@ -77,6 +78,7 @@ pub(super) struct Shared {
     /// This device's work for the present leader, if it was appointed.
     pub(super) merger: Mutex<Option<Merger>>,
     pub(super) followed: Followed,
+    pub(super) required: watch::Sender<Option<Release>>,
     /// See [`countdown_link::Link::ends_access`].
     pub(super) ends_access: AtomicBool,
 }

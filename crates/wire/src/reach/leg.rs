@@ -10,6 +10,7 @@ use std::time::Duration;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use countdown_model::relay::{ANSWER_LIMIT, FRAME_BYTES};
+use countdown_model::release::require_spoken;
 use futures::stream::{BoxStream, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -68,7 +69,10 @@ impl Tls {
             let tls = tls.clone();
             async move {
                 let socket = Arc::new(for_a_call(tcp)?);
-                Ok(Leg::new(tls.accept_over(Lent(socket.clone())).await?, socket))
+                let connection = tls.accept_over(Lent(socket.clone())).await?;
+                // The grantors tell such a program why.
+                require_spoken(connection.wire).map_err(io::Error::other)?;
+                Ok(Leg::new(connection, socket))
             }
         });
         Ok((bound, legs.boxed()))

@@ -15,11 +15,9 @@ use rustls::{
     SignatureScheme,
 };
 
-use super::limiter;
+use super::{limiter, versions};
 use crate::{Identity, Rank};
 
-/// The version of everything on the wire. Ends that differ fail in the handshake.
-pub const PROTOCOL: &str = "countdown/9";
 /// What precedes the 32 bytes of an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
@@ -53,7 +51,7 @@ pub fn dialing(own: Arc<CertifiedKey>, remote: DeviceId, rank: Rank) -> Arc<Clie
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(KeyVerifier { expected: Some(remote) }))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own)));
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = versions::offered();
     config.alpn_protocols.extend(limiter::alpn_name(rank).map(Vec::from));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
@@ -67,7 +65,7 @@ pub fn accepting(own: Arc<CertifiedKey>) -> Arc<ServerConfig> {
         .expect("the provider has a TLS 1.3 suite")
         .with_client_cert_verifier(Arc::new(KeyVerifier { expected: None }))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = versions::accepted();
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Arc::new(config)

@@ -229,7 +229,7 @@ pub fn explain(error: io::Error) -> io::Error {
             io::Error::new(ErrorKind::ResourceBusy, "it has too many callers; try again")
         }
         Some(Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-            io::Error::new(error.kind(), "it runs another release; upgrade the older one")
+            super::versions::listener_is_older()
         }
         _ => error,
     }

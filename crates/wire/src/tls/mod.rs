@@ -4,6 +4,7 @@ mod buffered;
 mod keys;
 mod limiter;
 mod names;
+mod versions;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -16,23 +17,24 @@ use async_trait::async_trait;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use futures::future::{Either, OptionFuture, select, select_all};
+use rustls::ServerConfig;
 use rustls::sign::CertifiedKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::long_paths::{Gauge, choose_congestion_control};
 use crate::reach::{Dialer, race};
 use crate::{Connection, Identity, Listener, Network, Progress, Rank};
 use buffered::BufferedStream;
-pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
 pub use limiter::{Laggards, file_limit, next_socket};
 pub use names::{KnownNames, NameStore};
 use names::{LookUp, Names};
+pub use versions::protocol;
 
 pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// A listener keeps a caller waiting for its turn for this long.
@@ -56,7 +58,7 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub struct Tls {
     device: DeviceId,
     credentials: Arc<CertifiedKey>,
-    acceptor: TlsAcceptor,
+    accepting: Arc<ServerConfig>,
     dialer: Arc<Dialer>,
     names: Arc<Names>,
     pub(crate) source: Option<IpAddr>,
@@ -66,11 +68,11 @@ impl Tls {
     /// Connects and listens as `identity`.
     pub fn new(identity: &Identity) -> Self {
         let (device, credentials) = (identity.device(), keys::credentials(identity));
-        let acceptor = TlsAcceptor::from(keys::accepting(credentials.clone()));
+        let accepting = keys::accepting(credentials.clone());
         Self {
             device,
             credentials,
-            acceptor,
+            accepting,
             dialer: Arc::default(),
             names: Arc::default(),
             source: None,
@@ -100,7 +102,8 @@ impl Tls {
         let name = IpAddr::from([0; 4]).into();
         let stream =
             connector.connect_with(name, stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
-        Ok(Connection::new(remote, stream).counted_with(counts))
+        let wire = versions::agreed(stream.get_ref().1)?;
+        Ok(Connection { wire, ..Connection::new(remote, stream) }.counted_with(counts))
     }
 
     /// The same over a socket whose other end is `remote` itself, so that it tells the distance.
@@ -120,13 +123,18 @@ impl Tls {
         stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
     ) -> io::Result<Connection> {
         let (stream, [_, sent]) = BufferedStream::new(stream);
+        let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+        let callers_release = versions::release_in(&start.client_hello());
+        let accepting = self.accepting.clone();
         let stream =
-            self.acceptor.accept_with(stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
+            start.into_stream_with(accepting, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
+        let wire = versions::agreed(stream.get_ref().1)?;
         let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the other end showed no key"))?;
         let connection = Connection::new(keys::device_of(key).map_err(io::Error::other)?, stream);
         // A caller may be a stranger, so only whole TLS records are signs of its life.
-        Ok(connection.counted_with([Progress::default(), sent]))
+        Ok(Connection { wire, callers_release, ..connection }
+            .counted_with([Progress::default(), sent]))
     }
 
     pub(crate) async fn bind(address: &str) -> io::Result<TcpListener> {

@@ -121,7 +121,7 @@ impl Liar {
         else {
             return None;
         };
-        let Command::StartRun { previous, address, .. } = &mut command else { return None };
+        let Command::StartRunOf { previous, address, .. } = &mut command else { return None };
         let theirs = previous.map_or(0, |run| run + 1) + self.dice.below(4) as u64;
         *previous = if self.dice.one_in(8) { Some(theirs) } else { run.id };
         *address = self.holders.net.endpoint(self.host).address;

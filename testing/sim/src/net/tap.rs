@@ -76,7 +76,9 @@ impl Overheard {
     fn add(&mut self, message: &[u8]) {
         let kept = &mut self.0[match decode(message) {
             Ok((ToGrantor::Refill(_), _)) => 0,
-            Ok((ToGrantor::Call { call: Call::Command(_, Command::StartRun { .. }), .. }, _)) => 1,
+            Ok((ToGrantor::Call { call: Call::Command(_, Command::StartRunOf { .. }), .. }, _)) => {
+                1
+            }
             Ok((ToGrantor::Check(_), _)) => 2,
             _ => 3,
         }];
