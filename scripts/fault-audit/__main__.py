@@ -22,6 +22,7 @@ from faults import ROUNDS
 from judge import Record
 from load import Load
 from publisher import Publisher
+from rolling import Roll
 from verdict import CHECKS, figures
 from writers import Writers
 
@@ -59,6 +60,9 @@ def play(options):
     kinds = [kind for kind in ROUNDS if kind[0] in SHORT or not options.short]
     kinds = [kind for kind in kinds if options.only in kind[0]] * options.repeat
     random.shuffle(kinds)
+    roll = options.roll and Roll(cluster, load, options.roll.resolve())
+    if roll:
+        kinds = [("rolling_upgrade", lambda *_: roll, Roll.play)]
     try:
         cluster.found(5 if options.seed % 3 == 0 else 3, random.randbytes(FILE_BYTES))
         publisher.begin()
@@ -87,6 +91,11 @@ def play(options):
     except Stalled as what:
         cluster.note("stalled", what=str(what))
     cluster.stop_readers()
+    try:
+        if roll and roll.is_played:
+            roll.force_out()
+    except Stalled as what:
+        cluster.note("stalled", what=str(what))
     cluster.note("finished")
 
 
@@ -116,6 +125,7 @@ def main():
     parser.add_argument("--short", action="store_true", help="play only the rounds that CI plays")
     parser.add_argument("--repeat", type=int, default=1, help="how often to play each round")
     parser.add_argument("--binary", type=Path, help="a `countdown` to test; nothing is built")
+    parser.add_argument("--roll", type=Path, metavar="NEXT", help="only upgrade to this program")
     parser.add_argument("--keep", action="store_true", help="keep the record of a pass too")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check a kept record")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)

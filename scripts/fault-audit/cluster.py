@@ -53,6 +53,7 @@ class Node:
         self.home, self.runtime = cluster.folder / name, cluster.folder / "runtime" / name
         self.process, self.role, self.log = None, [], cluster.folder / f"{name}.log"
         self.lies, self.is_hidden, self.is_paused = "", False, False
+        self.binary = cluster.binary
         self.key = self.must("id")["key"]
 
     @property
@@ -60,7 +61,7 @@ class Node:
         return f"{self.key}@{self.ip}:7400"
 
     def spawn(self, words, ip, **streams):
-        command = [self.cluster.binary, "--json", "--home", self.home, "--dial-from", ip, *words]
+        command = [self.binary, "--json", "--home", self.home, "--dial-from", ip, *words]
         return self.launch(command, **streams)
 
     def launch(self, command: list, **streams) -> subprocess.Popen:

@@ -4,6 +4,7 @@ import zlib
 
 import judge
 import mirror_judge
+import rolling
 import write_judge
 from reason_judge import SECOND, refusals_are_true
 from verdict import CHECKS
@@ -315,6 +316,8 @@ SPOILED = [
     (write_judge.write_refusals_are_true, put(50 * SECOND, 6)),
     (write_judge.write_refusals_are_true, put(15 * SECOND, 6, told="disk is full")),
     (write_judge.writers_were_at_work, [flood(1200, 0)]),
+    (rolling.upgrades_roll, [line("unexpected", what="a refusal", seen="none")]),
+    (rolling.upgrades_roll, [line("must_be_served", caps=["a"]), line("rolled"), read("NoPeer")]),
 ]
 
 

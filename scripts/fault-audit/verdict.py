@@ -5,6 +5,7 @@ from collections import Counter
 import judge
 import mirror_judge
 import reason_judge
+import rolling
 import write_judge
 
 CHECKS = [
@@ -41,6 +42,7 @@ CHECKS = [
     write_judge.mirrors_have_what_was_waited_for,
     write_judge.write_refusals_are_true,
     write_judge.writers_were_at_work,
+    rolling.upgrades_roll,
 ]
 
 
@@ -58,6 +60,7 @@ def figures(record):
     followed = {it["root"] for it in lines["read"] if it["root"] and it["outcome"] == "Served"}
     lied_waits = [it["end"] - it["start"] for it in record.reads_among_lies()]
     spared = [(it["end"] - it["start"]) // 10**6 for it in mirror_judge.spared_reads(record)]
+    rolled = sorted((it["end"] - it["start"]) // 10**6 for it in rolling.steady_reads(record))
     return {
         "served": len(record.served),
         "refused": dict(
@@ -82,6 +85,7 @@ def figures(record):
             [len(mirror_judge.after_dismissal(record, it, lines["fetch"])), it["outstanding"]]
             for it in lines["dismiss"]
         ],
+        "steady_reads_of_a_roll_and_longest_ms": [len(rolled), *rolled[-1:]],
         "names_excluded": len(lines["exclude"]),
         "receipts": len(leaks),
         "receipts_followed_by_reads": sum(map(bool, leaks)),
