@@ -1,6 +1,6 @@
 """Takes the group to the next release under load, one process at a time, by the manual's steps.
 
-It is the only round of its run, and `testing/next-release/build.py` builds that release.
+It is the only round of its run, and `scripts/next-release.py` builds that release.
 """
 
 import json

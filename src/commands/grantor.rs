@@ -195,6 +195,7 @@ impl Run {
             }
         };
         let result = running.await;
+        grantor.step_down().await;
         let saving = save_contacts(&grantor, &contacts, true);
         grantor.stop().await;
         _ = timeout(LAST_SAVE_LIMIT, saving).await;

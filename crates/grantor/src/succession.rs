@@ -39,6 +39,18 @@ impl Replica {
         matches!(next, Ok(Ok(leader)) if leader.is_some_and(|it| it.device == heir))
     }
 
+    /// Passes the lead to the working voter that has stored the most, if there is one.
+    pub async fn step_down(&self) {
+        let works = |voter: &DeviceId| {
+            self.members.link(*voter, Channel::Beacons).is_some_and(|it| it.reaches_replica())
+        };
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let others = metrics.membership_config.voter_ids().filter(|it| *it != self.members.me());
+        if let Some(heir) = others.filter(works).max_by_key(|voter| matched(&metrics, *voter)) {
+            self.pass_lead_to(heir).await;
+        }
+    }
+
     /// Gives way to a voter that is much nearer to a majority, as every commit waits for that.
     pub async fn give_way_while_far(&self) {
         let (mut settling, mut seen_for) = (SETTLING, Duration::ZERO);

@@ -1,4 +1,4 @@
-//! Programs of other releases. `testing/next-release` rolls a real one through a group.
+//! Programs of other releases. `scripts/fault-audit --roll` takes a real one through a group.
 
 use countdown_model::command::{Command, Done, RequestId, RunLocation};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};

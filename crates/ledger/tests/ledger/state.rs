@@ -134,7 +134,8 @@ fn a_command_that_is_repeated_across_a_later_switch_of_format_applies_once() {
     let (position, by) = (request.floor + 10, key("owner"));
     let mut ledger = world.ledger.clone();
     ledger.begin_epoch_of(FORMAT + 1, position);
-    let repeat = countdown_ledger::Request { position, at_unix_ms: 0, by, id: request, command: top_up };
+    let repeat =
+        countdown_ledger::Request { position, at_unix_ms: 0, by, id: request, command: top_up };
     assert_eq!(ledger.command(&repeat), first);
     assert_eq!(view(&ledger, cap).units.granted, 105);
 }

@@ -11,7 +11,7 @@ import re
 import subprocess
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[1]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 COPY = TARGET / "next-release"
 RELEASE = "99.0.0"
@@ -109,7 +109,7 @@ def add_command(source: Source) -> None:
 
 
 def add_switch_to_simulation(source: Source) -> None:
-    """Each seed's group begins in the older format, and is switched at a random step of its storm."""
+    """Each seed's group begins in the older format, and is switched at a random step."""
     path = "testing/sim/src/holders.rs"
     source.edit(
         path, r"(Ledger::found\(group, key, name\(cast\.admin\)\));", r"\1.rolled_back_to(9);"
@@ -147,7 +147,7 @@ def copy(source: Source) -> None:
 
 
 def cargo(*words: str) -> None:
-    """It shares the built dependencies. Its own crates have another version, so they replace none."""
+    """It shares the built dependencies. Its own crates have another version."""
     environment = os.environ | {"CARGO_TARGET_DIR": str(TARGET)}
     subprocess.run(["cargo", *words], cwd=COPY, env=environment, check=True)
 
