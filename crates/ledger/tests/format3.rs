@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "914ca8ebc7c14c232383c40cc5a00d3e8664a0ccc693fa295390729c46d0149d",
+        "7f289e2b5ea7d4d5d5a729d40de8133eef2472fbe6e73cef246f8cfc3104f64a",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
