@@ -134,6 +134,8 @@ def add_switch_to_simulation(source: Source) -> None:
 def copy(source: Source) -> None:
     """Leaves unchanged files alone, so that Cargo builds only what it must."""
     skipped = {TARGET, ROOT / ".git", ROOT / "target"}
+    # Cargo would read these settings twice, and so build every dependency again.
+    skipped |= {ROOT / ".cargo"} if COPY.is_relative_to(ROOT) else set()
     for folder, folders, names in os.walk(ROOT):
         folders[:] = [name for name in folders if Path(folder, name) not in skipped]
         for path in (Path(folder, name).relative_to(ROOT) for name in names):

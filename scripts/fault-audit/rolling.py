@@ -87,7 +87,7 @@ class Roll:
         self.expect("stragglers", AGENTS[0] in older and "upgraded" not in older, upgrade)
         newcomer = self.cluster.new_grantor()
         until("the newcomer to listen", lambda: "listening" in newcomer.log.read_text())
-        self.refused("cannot read the group's", self.upgraded, "grantor", "add", newcomer.endpoint)
+        self.refused("cannot read the group's", self.admin, "grantor", "add", newcomer.endpoint)
         newcomer.kill()
         self.cluster.leader().kill()
         self.cluster.heal()
