@@ -190,6 +190,9 @@ class Bench:
         return self.json("admin", "share", folder, "--name", folder.name, label=label)
 
     def grant(self, share, *words, label=None):
+        """Its reader finds nothing in the device's cache."""
+        for block in Path("homes/agent-1/cache/blocks").glob("?" * 32):
+            block.unlink(missing_ok=True)
         words = ["grant", share, "--to", "agent-1", *(words or ["--reads", "10m"])]
         return self.json("admin", *words, label=label)[0]["id"]
 

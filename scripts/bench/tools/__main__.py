@@ -81,6 +81,7 @@ def parse() -> argparse.Namespace:
 
 def play(tool: str, run: Run) -> dict[str, float]:
     build, share = run.build, run.input.name
+    shutil.rmtree(build.folder / "agent-1/cache/blocks", ignore_errors=True)
     if tool in OTHERS:
         OTHERS[tool](run)
     elif share == "start":
