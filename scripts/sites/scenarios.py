@@ -48,9 +48,9 @@ class Bench:
         group.admit("node", "cloud")
         return network, group
 
-    def three_sites(self) -> tuple[Network, Group]:
+    def three_sites(self, admin_at: str = "a") -> tuple[Network, Group]:
         """A grantor at each. The nearest majority of `a` and `b` is 40 ms away."""
-        network = Network(self.folder, list("abc"), "cubic")
+        network = Network(self.folder, sorted("abc", key=lambda it: it != admin_at), "cubic")
         for one, other, ms in [("a", "b", 40), ("a", "c", 80), ("b", "c", 110)]:
             network.join(one, other, ms)
         return network, Group(self.binary, self.folder, network, list("abc"))
@@ -146,7 +146,8 @@ def first_read(bench: Bench) -> Figures:
 
 
 def too_fast(bench: Bench) -> Figures:
-    """A job that is 150 ms from the grantors asks for 800 reads a second, beside an idle mirror."""
+    """A job that is 150 ms from the grantors asks for 800 reads a second, beside an idle mirror.
+    It then does as it is told."""
     _, group = bench.studio_and_cloud(150)
     group.share("reel", 8, 1)
     group.mirror("reel", group.peers("cloud", 1))
@@ -154,6 +155,12 @@ def too_fast(bench: Bench) -> Figures:
     refusals = [it.outcome for it in reads if it.outcome != "ok"]
     yield Figure("refused", len(refusals), at_least=1)
     yield Figure("of them blamed on the mirror", sum("round trip" not in it for it in refusals), 0)
+    parent = group.grant("reel", "node")
+    words = ["delegate", parent, "--to", "node", "--pooled", "--reads", "1m"]
+    caps = [group.run("node", *words) for _ in range(4)]
+    jobs = [group.job("node", cap, "reel", "200/s", 8, 4) for cap in caps]
+    reads = [read for job in jobs for read in job.reads(4)]
+    yield Figure("% late under four children", late_percent(reads), at_most=0.5)
 
 
 def far_leader(bench: Bench) -> Figures:
@@ -233,27 +240,28 @@ def copy_beside_farm(bench: Bench) -> Figures:
     yield Figure("copy's % of the link", 100 * 24 * 12 * MIB / (ended - began) / 25e6, at_least=60)
 
 
-def site_cut_off(bench: Bench) -> Figures:
-    """Each of three sites has a grantor, two mirrors and a job. Site `c` is cut off for 5 s, and a
-    second job there is revoked meanwhile."""
-    network, group = bench.three_sites()
+def cut_off(bench: Bench, cuts_leader: bool) -> Figures:
+    network, group = bench.three_sites(admin_at="c" if cuts_leader else "a")
     group.share("reel", 8, 1)
     group.mirror("reel", [peer for site in "abc" for peer in group.peers(site, 2)])
     for site in "abc":
         group.admit(f"node-{site}", site)
-    holders = ["node-a", "node-b", "node-c", "node-c"]
+    wait_until(lambda: group.leader() in ("g0", "g1"), 10)
+    cut = group.sites[group.leader() or "g0"] if cuts_leader else "c"
+    rest = [site for site in "abc" if site != cut]
+    holders = [f"node-{site}" for site in [*rest, cut, cut]]
     caps = [group.grant("reel", holder) for holder in holders]
     jobs = [
         group.job(it, cap, "reel", "200/s", 14, 4) for it, cap in zip(holders, caps, strict=True)
     ]
     time.sleep(4)
-    for site in "ab":
-        network.lose(site, "c", 100)
+    for site in rest:
+        network.lose(site, cut, 100)
     cut_at = time.monotonic()
     receipt = json.loads(group.run("admin", "--json", "revoke", caps[-1]))
-    time.sleep(cut_at + 5 - time.monotonic())
-    for site in "ab":
-        network.lose(site, "c", 0)
+    time.sleep(max(0, cut_at + 5 - time.monotonic()))
+    for site in rest:
+        network.lose(site, cut, 0)
     healed_at = time.monotonic()
     *others, inside, revoked = (job.reads(3) for job in jobs)
     yield Figure("% late elsewhere", late_percent(others[0] + others[1]), at_most=0.5)
@@ -264,6 +272,17 @@ def site_cut_off(bench: Bench) -> Figures:
     yield Figure("leak", leak, at_most=min(WINDOW, receipt["outstanding"]))
     back = min((it for it in served if it > healed_at), default=float("inf"))
     yield Figure("seconds to recover", back - healed_at, at_most=1)
+
+
+def site_cut_off(bench: Bench) -> Figures:
+    """Each of three sites has a grantor, two mirrors and a job. The furthest is cut off for 5 s,
+    and a second job there is revoked meanwhile."""
+    return cut_off(bench, cuts_leader=False)
+
+
+def leader_cut_off(bench: Bench) -> Figures:
+    """The same for the leader's site."""
+    return cut_off(bench, cuts_leader=True)
 
 
 SCENARIOS: list[Callable[[Bench], Figures]] = [
@@ -278,4 +297,5 @@ SCENARIOS: list[Callable[[Bench], Figures]] = [
     loss_without_bbr,
     copy_beside_farm,
     site_cut_off,
+    leader_cut_off,
 ]

@@ -53,16 +53,17 @@ impl Replica {
 
     /// Gives way to a voter that is much nearer to a majority, as every commit waits for that.
     pub async fn give_way_while_far(&self) {
-        let (mut settling, mut seen_for) = (SETTLING, Duration::ZERO);
+        let mut settling = SETTLING;
+        let (mut needed, mut seen_for) = (settling.next_delay(), Duration::ZERO);
         loop {
             sleep(LOOK_EVERY).await;
             let heir = self.better_placed_voter().await;
             seen_for = if heir.is_some() { seen_for + LOOK_EVERY } else { Duration::ZERO };
-            if let Some(heir) = heir.filter(|_| seen_for >= settling.current()) {
+            if let Some(heir) = heir.filter(|_| seen_for >= needed) {
                 tracing::info!(%heir, "this grantor offers the lead to one that is nearer to a majority");
                 seen_for = Duration::ZERO;
                 if self.pass_lead_to(heir).await || !self.is_leader() {
-                    settling.next_delay();
+                    needed = settling.next_delay();
                 }
             }
         }

@@ -30,6 +30,8 @@ async fn led_from_afar() -> Bed {
 async fn the_lead_leaves_a_far_grantor_in_one_election_and_stays_away() {
     let bed = led_from_afar().await;
     let (term, began) = (leader(&bed).status().term, Instant::now());
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(leader(&bed).endpoint().device, FAR, "one look is no reason to move");
     while began.elapsed() < Duration::from_secs(8) {
         let asked = Instant::now();
         grant(&bed.group).await;
