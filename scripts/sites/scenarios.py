@@ -158,9 +158,9 @@ def too_fast(bench: Bench) -> Figures:
     parent = group.grant("reel", "node")
     words = ["delegate", parent, "--to", "node", "--pooled", "--reads", "1m"]
     caps = [group.run("node", *words) for _ in range(4)]
-    jobs = [group.job("node", cap, "reel", "200/s", 8, 4) for cap in caps]
-    reads = [read for job in jobs for read in job.reads(4)]
-    yield Figure("% late under four children", late_percent(reads), at_most=0.5)
+    jobs = [group.job("node", cap, "reel", "200/s", 12, 4) for cap in caps]
+    late = [read.due - job.began for job in jobs for read in job.reads() if late_percent([read])]
+    yield Figure("seconds until four children keep up", max(late, default=0), at_most=2)
 
 
 def far_leader(bench: Bench) -> Figures:
