@@ -214,8 +214,7 @@ impl<R> Pool<R> {
         // TCP's first MiB takes several round trips, however wide the link.
         let limit = SLOW_MIB / 4 + 8 * peer.round_trip.unwrap_or_default();
         let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
-        let most =
-            if peer.is_relayed { 1 } else { crate::timing::knob("CONNECTIONS", 3.0) as usize };
+        let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
         let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
         let are_all_busy = least.is_some_and(|(bytes, _)| bytes > 0);
         let more = match are_all_busy && self.is_held_by_loss(id) {

@@ -44,8 +44,3 @@ pub const MIN_AVOID: Duration = Duration::from_secs(2);
 pub const MAX_AVOID: Duration = Duration::from_secs(30);
 /// An unused connection is closed after this long.
 pub const IDLE: Duration = Duration::from_secs(60);
-
-/// For a trial: a number from the environment.
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().expect("a number"))
-}

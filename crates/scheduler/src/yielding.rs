@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::timing::{MAX_STALL, knob};
+use crate::timing::MAX_STALL;
 
 /// Bytes a second.
 const FIRST_RATE: f64 = 4e6;
@@ -55,7 +55,7 @@ impl Default for Yielding {
             paused_until: None,
             peak: FIRST_RATE,
             was_cut: false,
-            tolerated: SHORT_QUEUE.mul_f64(knob("TOLERATED", 1.0)),
+            tolerated: SHORT_QUEUE,
             answers: Delay::UNKNOWN,
             blocks: Delay::UNKNOWN,
         }
@@ -76,19 +76,11 @@ impl Yielding {
         let queued = self.answers.queued();
         let shows_last_cut = self.paused_until.is_none_or(|at| asked >= at + self.answers.least);
         if queued.min(self.blocks.queued()) <= self.tolerated {
-            self.rate *= if is_binding {
-                [knob("FAST", GROWTH[0]), knob("SLOW", GROWTH[1])][usize::from(self.was_cut)]
-            } else {
-                1.0
-            };
+            self.rate *= if is_binding { GROWTH[usize::from(self.was_cut)] } else { 1.0 };
             self.peak = self.peak.max(self.rate);
-        } else if (before > self.tolerated || knob("AT_ONCE", 0.0) > 0.0) && shows_last_cut {
-            (self.rate, self.was_cut) = (self.rate * knob("CUT", CUT), true);
-            self.paused_until = Some(
-                now + ((if knob("AT_ONCE", 0.0) > 0.0 { queued } else { queued.min(before) }) * 3
-                    / 2)
-                .min(MAX_STALL),
-            );
+        } else if before > self.tolerated && shows_last_cut {
+            (self.rate, self.was_cut) = (self.rate * CUT, true);
+            self.paused_until = Some(now + (queued.min(before) * 3 / 2).min(MAX_STALL));
         }
         // Slowing down has not helped, so the delay is another's. The copy must not starve for it.
         if self.rate < self.peak / 5.0 {
