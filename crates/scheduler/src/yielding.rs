@@ -14,8 +14,8 @@ const FIRST_RATE: f64 = 4e6;
 /// The queue that is tolerated at first.
 const SHORT_QUEUE: Duration = Duration::from_millis(10);
 /// By what each prompt answer multiplies the rate: until the first cut, and afterwards.
-const GROWTH: [f64; 2] = [1.15, 1.02];
-const CUT: f64 = 0.8;
+const GROWTH: [f64; 2] = [1.15, 1.01];
+const CUT: f64 = 0.9;
 
 pub struct Yielding {
     /// Bytes a second.
@@ -71,16 +71,15 @@ impl Yielding {
 
     /// The question that was `asked` then is answered `now`. The rate grows only if it `is_binding`.
     pub fn on_answer(&mut self, asked: Instant, now: Instant, is_binding: bool) {
-        let before = self.answers.queued();
         self.answers.sample(now - asked);
         let queued = self.answers.queued();
         let shows_last_cut = self.paused_until.is_none_or(|at| asked >= at + self.answers.least);
         if queued.min(self.blocks.queued()) <= self.tolerated {
             self.rate *= if is_binding { GROWTH[usize::from(self.was_cut)] } else { 1.0 };
             self.peak = self.peak.max(self.rate);
-        } else if before > self.tolerated && shows_last_cut {
+        } else if shows_last_cut {
             (self.rate, self.was_cut) = (self.rate * CUT, true);
-            self.paused_until = Some(now + (queued.min(before) * 3 / 2).min(MAX_STALL));
+            self.paused_until = Some(now + (queued * 3 / 2).min(MAX_STALL));
         }
         // Slowing down has not helped, so the delay is another's. The copy must not starve for it.
         if self.rate < self.peak / 5.0 {

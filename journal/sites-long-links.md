@@ -1,0 +1,60 @@
+# Loss and queues on a long link
+
+The runs are those of [sites](sites.md): fd4c3a65 and the new commit, alternately, three times each.
+
+## Loss
+
+At 40 ms and 0.1% loss, CUBIC keeps about 56 KB in flight, which is 1.4 MB/s for each connection. The link carries 37.5 MB/s. These are the MB/s on the wire, from 4 to 8 s after the start.
+
+| Hosts | Tool | Before | After | Target |
+|---|---|---|---|---|
+| CUBIC by default (`loss`) | `get` | 3.5, 10.8, 1.4 | 37.6, 38.0, 36.9 | 30 |
+| | `run` | 5.7, 7.6, 5.2 | 38.1, 38.0, 37.8 | 30 |
+| BBR refused (`loss_without_bbr`) | `get` | 4.9, 4.6, 9.3 | 19.5, **14.2**, 16.7 | 16 |
+| | `run` | 5.3, 4.9, 6.2 | **1.6, 7.9, 7.7** | 16 |
+
+A socket whose round trip is 2 ms or more replaces CUBIC or Reno with BBR. Any other default was somebody's choice, and stays. A LAN is left as it was.
+The scenarios run as root, and refuse BBR by a locked route. No run was made as an ordinary user, for whom the module must be loaded and allowed.
+
+Without BBR, a reader doubles its connections, up to 16, while each is slow and new handshakes meet no queue.
+
+| Design, on a busy machine | MB/s of `get` |
+|---|---|
+| One more connection at a time | 6.7. The bytes in flight were sized by the pace of one connection, so the others had nothing to carry |
+| The same, with the bytes in flight scaled | 10.5, and 19 after ten seconds |
+| Doubling, with the queue judged by the handshake's time | 34 in one run, 1.3 in another. Probably a busy reader's handshakes looked like a queue |
+| **Doubling, with the queue judged by the kernel's round trip** | The table above |
+
+`run` misses its target. A trace showed 16 connections of which one was busy, for seconds. A mount reads ahead only as far as its reader has earned, and in order, so one slow block holds up the rest.
+It reached 23 MB/s after nine seconds. Smaller blocks would help, but each costs a unit.
+
+## A mirror's copy beside its farm
+
+Four jobs make 600 reads a second each at 40 ms, so each check may take 80 ms at most. A copy fills a router's queue of 100 ms, on 200 Mbit/s. Before, 61, 52 and 50% of the reads were late, and the copy had 86% of the link.
+BBR alone does not help: 50%. Its three connections keep a queue between them.
+
+The copy now spaces its requests, and times a question that needs a majority. Only copies do so, as nobody waits for them.
+
+| Design | Late | Copy's part of the link | Why not |
+|---|---|---|---|
+| Cut the rate by 15% after two late answers | 9% in one run | 67% | The requests that were already out kept the queue up |
+| The same, with no cut while the queue drains | 0% in one run | 44% | Jitter alone starved it: 11% of the link in its unit test |
+| Cut by 20% only if its own blocks are late too, and pause until the queue has drained | 0.64, 0.82, 0% | 66, 65, 65% | Over the target of 0.1% |
+
+The commit "Try other ways for a copy to give way" then ran eleven variants side by side, six times each. That machine was busier, at about 18 cores.
+
+| Change from the third design | % late | Part of the link |
+|---|---|---|
+| None | 0.5, 0, 2.0, 4.7, 1.8, 1.8 | 65% |
+| Tolerate 5 ms, not 10 | 2.1, 0.2, 2.3, 4.4, 0.1, 0 | 61% |
+| One connection | 0, 6.1, 0.3, 1.6, 6.2, 0.5 | 65% |
+| Grow by 1%, not 2% | 0.7, 4.8, 0.2, 10.7, 0, 0.5 | 63% |
+| Cut at the first late answer | 0, 0, 1.4, 0, 3.3, 0 | 60% |
+| The same, by 12% | 1.6, 5.6, 13.7, 8.2, 0, 1.3 | 67% |
+| **Cut at the first, by 10%, and grow by 1%** | 2.2, 0, 0, 0, 0, 0 | 66% |
+
+The other four were no better. The last is what runs. It is the best of eleven in noisy runs, and has had no trial of its own, so the target of 0.1% is not shown to hold.
+
+What stands in the way is the block. One MiB is 42 ms of this link, which is all the slack that those jobs have, and the sender decides how fast it leaves. A pacing rate on the sender's socket would end the bursts.
+
+A model of the third design fell to 12% of the link where both answers and blocks vary by 50 ms at random. Such a path, as on a mobile network, would copy at about the first rate of 4 MB/s.

@@ -1,0 +1,93 @@
+# Knowing what is near
+
+## The problem
+
+Nothing knew of distance below 50 ms. A route named six caches by a hash, a cache ranked before a full copy, checks went to each grantor in turn, and whoever won an election kept the lead.
+`scripts/sites/run.py` shows each of these with real TCP between network namespaces.
+
+## The limits, in round trips
+
+With R the long round trip, and M the round trip to the nearest majority:
+
+| Work | Limit | Why |
+|---|---|---|
+| A read at a warm mirror of its site | 0 R | Only checks cross, and no read waits for one below the next row's rate |
+| One leaf | 64 reads for each M | A majority must be asked after the peer has noted its total |
+| A cold piece | 1 R, and its bytes once | Headers and acknowledgements add 7% |
+| A command | The way to the leader, plus the leader's M | One commit |
+
+## Results
+
+fd4c3a65 and the commit "Say how long a divided job takes to keep up" ran alternately on 32 idle cores, three times each, with all scenarios side by side.
+
+| Scenario | Figure | Before | After | Target |
+|---|---|---|---|---|
+| `own_mirrors` | Bytes that cross | 104, 100, 103% | 0.035, 0.037, 0.038% | 1% |
+| `far_cache` | The studio's p99 with a cache in the cloud (4.2 to 5.0 ms without) | 533, 728, 592 ms | 3.7, 4.0, 3.6 ms | 10% more |
+| `cold_caches` | Times that bytes cross, from the publisher | 5.6, 14.9, 4.6 | 1.08, 1.08, 1.07 | 1.3 |
+| | From a full mirror | 16.9, 19.7, 22.0 | 1.07, 1.09, 1.07 | 1.3 |
+| `one_leaf` | Part of 64 reads for each M | 32, 30, 30% | 90, 90, 90% | 85% |
+| `far_leader` | The lead leaves the far grantor | Not in 12 s | 4.3, 3.8, 4.1 s, no late read, one move | 30 s |
+| | A grant, process and all, under a near leader | 121, 91, 135 ms | 27, 29, 30 ms | |
+| | A grant after the far one has won | 536, 545, 542 ms | 29, 30, 31 ms | |
+| `site_cut_off` | Late at the other sites | 0.18, 0, 0% | 0, 0, 0% | 0.5% |
+| | Recovery after the heal | 0.47 to 0.49 s | 0.40 to 0.53 s | 1 s |
+| `leader_cut_off` | Late at the other sites | 0.86, 20.5%, and one run broke | **1.02, 0.91**, 0% | 0.5% |
+| `too_fast` | Refusals that blame the mirror | All | None | None |
+
+No leaf was served more than 23 reads inside a cut. In the run that broke, the old release left the lead at the administrator's site, which the scenario then cut off.
+The 90% is of a limit of 1,600 a second. The policy keeps 4 of the 64 units back, so 94% is the most.
+
+## What measures a distance
+
+| Option | Verdict |
+|---|---|
+| A site's name on each device | Not built. It is one more thing to get wrong on a thousand rented nodes, and says nothing of which other site is nearest |
+| Pings, as the scheduler times them | They grow with either machine's load, which is why the old threshold was 50 ms. A near peer that was once judged far would get no more samples |
+| The kernel's least round trip, at the listener | Our sockets delay the handshake's last acknowledgement, so it includes the dialer's time to make a key |
+| **The same, at the dialer** | The other kernel answers a SYN however busy its programs are. The device tells the grantor, in three bytes behind its hello |
+
+Loopback has no distance at all, so a test on a busy machine cannot find a site by chance. A LAN has 0 ms, which sends no further message and writes no file.
+The kernel keeps its least for five minutes, so a path that grows longer is noticed that late. A TCP proxy hides the distance, and the old rule of 50 ms stays for that.
+
+## Routes
+
+A grantor knows its distance to the asker and to each peer. Their difference is a lower bound on the distance between the two, and their sum an upper one. Routes name the peers with the least lower bound, and carry both.
+So a reader's very first read stays at its site, with no probe. A publisher is taken at its upper bound, since two laptops 20 ms from the studio are not beside each other.
+
+Two sites that are equally far from the grantor look alike. The reader's dials tell them apart, but only among the peers that were named. Naming goes by steps of 3 ms for that reason.
+If two sites are within 3 ms of the same distance and one has far more caches, the other's readers may be named none of their own. The distances to a second grantor would settle that.
+
+## Cold caches
+
+| Step, alone on a busy machine | From the publisher | From a full mirror |
+|---|---|---|
+| Reads and fetches prefer their own site | 2.06 | 11.8 |
+| The neighbour that fetches for all is picked within the site, and may ask far full copies | 1.37 | 1.58 |
+| A dial gets its two round trips before the peer counts as silent | 1.07 | 1.07 |
+
+The last was a surprise. Any first dial at 40 ms outlasted the 50 ms of patience. So each cache told its neighbours that it had no source, and they crossed the link themselves.
+
+No two mirrors wait for each other: for another mirror a mere cache asks far full copies or the publisher, and a full copy asks only the publisher. The ledger applies that rule when it names the sources.
+
+## Checks, commands and the lead
+
+The rule of a check is unchanged, so the models needed no change. Only the choice of a grantor is new: its distance, plus the distance to a majority that it reports.
+The simulation tells false distances in five seeds of seventeen. Of 600 seeds played, one failed, with a read of 12 s. Replies to other leaves had counted as its progress, and an outage followed. That rule knows nothing of sites.
+
+A peer with no grantor at its site could ask the voters itself, and save the first leg. That would change the protocol, and was not tried.
+
+A command's process is too short to compare grantors, so the home remembers distances for an hour. A dial that a later one outruns is never measured, and is remembered as outrun.
+That alone never sends a device to the leader, since a crowd on a LAN outruns dials too. Racing a socket to every follower was not built: it doubles what a crowd costs the grantors.
+
+The leader asks the voters for their distance to a majority only while its own is over 8 ms. It hands over after four looks in a row, and each move doubles that.
+
+Two mistakes showed only on real processes. The file of distances was written by a helper that cuts records at 128 bytes, so half of all commands still took 170 ms.
+And the first move did not wait at all, since a fresh `Backoff` gives zero.
+
+## What is missed
+
+- **The loss of the leader's site** makes reads wait 300 to 470 ms at another site. In one trace a light second home had no reserve, and waited for the election. In another the majority went from 40 to 110 ms, and reads waited for checks until the allowances had grown.
+  No second design was tried. Keeping a leaf of 200 reads a second at one home would end the first.
+- **Several windows for one job** are not built. Four pooled children do carry 800 reads a second at 150 ms, with waits under 20 ms, but only after 4.3 to 4.8 s. That is the time to work off their start, and it was 4.1 to 4.3 s before.
+  One handle that spreads its reads over children must also cover renewals, teams and following.
