@@ -54,6 +54,7 @@ The commit "Try other ways for a copy to give way" then ran eleven variants side
 | **Cut at the first, by 10%, and grow by 1%** | 2.2, 0, 0, 0, 0, 0 | 66% |
 
 The other four were no better. The last is what runs. It is the best of eleven in noisy runs, and has had no trial of its own, so the target of 0.1% is not shown to hold.
+Its small cuts were slow to find out that a lasting delay is another's, and left the copy 55% of the link in the unit test. The copy now tolerates all of such a delay at once, where it had doubled its tolerance.
 
 What stands in the way is the block. One MiB is 42 ms of this link, which is all the slack that those jobs have, and the sender decides how fast it leaves. A pacing rate on the sender's socket would end the bursts.
 

@@ -73,7 +73,7 @@ No two mirrors wait for each other: for another mirror a mere cache asks far ful
 ## Checks, commands and the lead
 
 The rule of a check is unchanged, so the models needed no change. Only the choice of a grantor is new: its distance, plus the distance to a majority that it reports.
-The simulation tells false distances in five seeds of seventeen. Of 600 seeds played, one failed, with a read of 12 s. Replies to other leaves had counted as its progress, and an outage followed. That rule knows nothing of sites.
+The simulation tells false distances in five seeds of seventeen. Of 600 seeds played, one failed, with a read of 12 s. Replies to other leaves had counted as its progress, and an outage followed. That rule knows nothing of sites, and a cancelled request no longer gets such progress.
 
 A peer with no grantor at its site could ask the voters itself, and save the first leg. That would change the protocol, and was not tried.
 

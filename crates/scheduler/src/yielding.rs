@@ -84,7 +84,7 @@ impl Yielding {
         // Slowing down has not helped, so the delay is another's. The copy must not starve for it.
         if self.rate < self.peak / 5.0 {
             (self.rate, self.peak) = (self.peak / 2.0, self.peak / 2.0);
-            (self.tolerated, self.was_cut) = (2 * self.tolerated, false);
+            (self.tolerated, self.was_cut) = (queued.max(self.tolerated) + SHORT_QUEUE, false);
         }
     }
 }
