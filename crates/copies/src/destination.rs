@@ -131,7 +131,7 @@ impl Destination {
         let Some(stat) = stat else { return };
         self.done.iter().for_each(|done| _ = done.lock().insert(path.clone(), status_time(&stat)));
         if FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile {
-            self.guard.iter().for_each(|guard| guard.on_stamped(path, Stamp::of(&stat)));
+            self.guard.iter().for_each(|guard| guard.on_stamped(path, Stamp::of(&stat), false));
         }
     }
 

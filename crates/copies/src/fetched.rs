@@ -197,7 +197,7 @@ impl Fetched {
             if let (ItemKind::File(stamp), Some(content)) = (*kind, content) {
                 self.guard.note_executable(self.guard.place(path), Some(content.executable));
                 self.guard.on_placed(path, as_written(mark, local));
-                self.guard.on_stamped(path, stamp);
+                self.guard.on_stamped(path, stamp, false);
             }
         }
         self.guard.update_index();

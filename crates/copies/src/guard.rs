@@ -44,8 +44,8 @@ pub(super) struct Guard {
     pub later: LaterCheck,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
-    /// How each of those files looked then.
-    stamped: Mutex<Vec<(SharePath, Option<index::Stamp>)>>,
+    /// How each of those files looked then, and whether it is a link.
+    stamped: Mutex<Vec<(SharePath, Option<index::Stamp>, bool)>>,
     /// The marks of what has been deleted.
     gone: Mutex<Vec<(Place, Mark)>>,
     /// Each name that has been deleted, also in a folder that went whole.
@@ -207,8 +207,8 @@ impl Guard {
         self.placed.lock().push((self.place(path), mark));
     }
 
-    pub fn on_stamped(&self, path: &SharePath, stamp: Option<index::Stamp>) {
-        self.stamped.lock().push((path.clone(), stamp));
+    pub fn on_stamped(&self, path: &SharePath, stamp: Option<index::Stamp>, is_link: bool) {
+        self.stamped.lock().push((path.clone(), stamp, is_link));
     }
 
     /// Adds the files that are in place to the copy's index, which is only an aid.
@@ -216,9 +216,9 @@ impl Guard {
         let stamped = std::mem::take(&mut *self.stamped.lock());
         let placed =
             HashMap::<_, _>::from_iter(self.placed.lock().iter().map(|it| (it.0.key(), it.1)));
-        let row = |(path, stamp): (SharePath, _)| {
+        let row = |(path, stamp, is_link): (SharePath, _, _)| {
             let content = placed.get(&self.place(&path).key())?.content();
-            Some((path, Row { content, stamp }))
+            Some((path, Row { content, stamp, is_link }))
         };
         let (rows, record) =
             (Vec::from_iter(stamped.into_iter().filter_map(row)), self.record.lock());

@@ -24,6 +24,9 @@ const HEAD_BYTES: usize = 17;
 /// The file is rewritten once it has twice that length, and this much more.
 const SPARE_BYTES: u64 = 1 << 20;
 
+/// Stands in the place of a link's stamp.
+const LINK: &str = "link";
+
 /// Changes whenever a file does.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Stamp([u8; 12]);
@@ -33,6 +36,7 @@ pub struct Stamp([u8; 12]);
 pub(crate) struct Row {
     pub content: [u8; 10],
     pub stamp: Option<Stamp>,
+    pub is_link: bool,
 }
 
 /// A log of rows, each ended by a NUL. A later row of a path replaces an earlier one.
@@ -97,8 +101,9 @@ impl Index {
 }
 
 fn encode<'a>(rows: impl Iterator<Item = (&'a SharePath, &'a Row)>) -> Vec<u8> {
-    let text = |(path, Row { content, stamp }): (&SharePath, &Row)| {
+    let text = |(path, Row { content, stamp, is_link }): (&SharePath, &Row)| {
         let stamp = stamp.map(|it| hex::encode(it.0)).unwrap_or_default();
+        let stamp = if *is_link { LINK } else { &stamp };
         format!("{} {stamp} {}\0", hex::encode(content), path.as_str())
     };
     rows.map(text).collect::<String>().into_bytes()
@@ -107,8 +112,9 @@ fn encode<'a>(rows: impl Iterator<Item = (&'a SharePath, &'a Row)>) -> Vec<u8> {
 fn decode(row: &[u8]) -> Option<(SharePath, Row)> {
     let mut parts = str::from_utf8(row).ok()?.splitn(3, ' ');
     let content = hex::FromHex::from_hex(parts.next()?).ok()?;
-    let stamp = hex::FromHex::from_hex(parts.next()?).ok().map(Stamp);
-    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, stamp }))
+    let stamp = parts.next()?;
+    let (stamp, is_link) = (hex::FromHex::from_hex(stamp).ok().map(Stamp), stamp == LINK);
+    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, stamp, is_link }))
 }
 
 #[cfg(test)]
@@ -120,7 +126,10 @@ mod tests {
         let cache = tempfile::tempdir().unwrap();
         let index = Index::beside(&cache.path().join("copies/record.0")).unwrap();
         let row = |path: &str, take| {
-            (path.parse().unwrap(), Row { content: [take; 10], stamp: Some(Stamp([take; 12])) })
+            (
+                path.parse().unwrap(),
+                Row { content: [take; 10], stamp: Some(Stamp([take; 12])), is_link: false },
+            )
         };
         index.add(&[row("a b\nc", 1), row("gone", 1)], |_| true).unwrap();
         File::options().append(true).open(&index.0).unwrap().write_all(b"0101").unwrap();

@@ -120,6 +120,7 @@ impl Destination {
         if let Some(guard) = &self.guard {
             let there = open_in(&folder, name, OFlags::PATH);
             let identity = there.and_then(|it| Identity::within(&folder, &it)).map_err(failed)?;
+            guard.on_stamped(path, None, true);
             if !guard.on_found(path, Mark::link(link.target().as_bytes()), identity) {
                 return Ok(());
             }

@@ -21,6 +21,8 @@ pub struct Survey {
     pub suspects: Vec<Item>,
     /// The files that the copy has had, and lacks. In order.
     pub missing: Vec<SharePath>,
+    /// The same for links.
+    pub missing_links: Vec<SharePath>,
 }
 
 /// What one folder holds.
@@ -50,8 +52,11 @@ impl Fetched {
                 && !seen.contains(&self.key(path))
                 && self.had_a_file_at(path)
         };
-        survey.missing = index.into_keys().filter(is_missing).collect();
+        for (path, row) in index.into_iter().filter(|it| is_missing(&it.0)) {
+            if row.is_link { &mut survey.missing_links } else { &mut survey.missing }.push(path);
+        }
         survey.missing.sort_unstable();
+        survey.missing_links.sort_unstable();
         survey.suspects.sort_unstable_by(|one, other| one.path.cmp(&other.path));
         Ok(survey)
     }

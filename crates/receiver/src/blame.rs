@@ -8,10 +8,15 @@ use crate::sender::{Overtaken, Sender};
 impl Overtaken {
     /// Only a writer that may also read the path learns who.
     pub async fn explained_to(self, sender: &Sender) -> Refusal {
-        let Self { path, expected, refusal } = self;
+        let Self { path, expected, is_obstructed, refusal } = self;
         let (share, owner) = (&sender.store.area.share, &sender.owner);
         if !sender.may_read().await {
             return refusal;
+        } else if is_obstructed {
+            return Refusal::BadInput(format!(
+                "a folder or a link is at `{path}`, or a file or a link is on the way there; use another \
+                 name. A file that is to become a folder must first be deleted by a `submit` of its own"
+            ));
         }
         let Ok(newest) = owner.hashes(share, vec![path.clone()]).await else { return refusal };
         let found = newest.get(&path).copied();
@@ -19,8 +24,8 @@ impl Overtaken {
             return refusal;
         } else if is_as_expected(expected, found.flatten()) {
             return Refusal::BadInput(format!(
-                "the receiver's folder has another `{path}` than the share, or something else is in its \
-                 way; ask an owner to share that folder or bring it up to date"
+                "the receiver's folder has another `{path}` than the share; ask an \
+                 owner to share that folder or bring it up to date"
             ));
         }
         let names = owner.last_changed_by(share, &path).await.unwrap_or_default();

@@ -188,7 +188,8 @@ impl Change {
     pub fn refusal(&self, judged: &Judged) -> Stop {
         let path = self.path.path();
         if !self.is_a_path_on_disk(&judged.spot) {
-            return Stop::conflict(path, self.replace, judged.claim.refusal(path));
+            let is_obstructed = matches!(judged.found, Found::Folder | Found::Obstacle);
+            return Stop::conflict(path, self.replace, is_obstructed, judged.claim.refusal(path));
         }
         Refusal::BadInput(format!(
             "`{}` is a path on the receiver's disk; grant and put paths from the top of the share",

@@ -223,7 +223,7 @@ impl Publishing {
                 let change = ready.delivery.changes.iter().find(|it| *it.path.path() == path);
                 let expected = change.map_or(Replace::Own, |it| it.replace);
                 drop(plan);
-                ready.answer(Err(Stop::conflict(&path, expected, cannot_take(&path))));
+                ready.answer(Err(Stop::conflict(&path, expected, false, cannot_take(&path))));
             }
         } else {
             answer(group, Err(self.for_writers(refusal)));

@@ -30,17 +30,24 @@ pub enum Stop {
 pub struct Overtaken {
     pub path: SharePath,
     pub expected: Replace,
+    /// The folder has neither a file there, nor room for one.
+    pub is_obstructed: bool,
     /// It tells nothing of what is there, or who put it there.
     pub refusal: Refusal,
 }
 
 impl Stop {
     /// For a change at `path` that could not replace what it `expected`.
-    pub fn conflict(path: &SharePath, expected: Replace, refusal: Refusal) -> Self {
+    pub fn conflict(
+        path: &SharePath,
+        expected: Replace,
+        is_obstructed: bool,
+        refusal: Refusal,
+    ) -> Self {
         match expected {
-            Replace::IfStartsWith(_) | Replace::Nothing | Replace::NewToCopy => {
-                Self::Overtaken(Overtaken { path: path.clone(), expected, refusal }.into())
-            }
+            Replace::IfStartsWith(_) | Replace::Nothing | Replace::NewToCopy => Self::Overtaken(
+                Overtaken { path: path.clone(), expected, is_obstructed, refusal }.into(),
+            ),
             _ => Self::Refused(refusal),
         }
     }

@@ -217,6 +217,21 @@ fn it_needs_every_path_in_one_capability_and_leaves_out_what_the_share_excludes(
 }
 
 #[test]
+fn a_link_is_neither_deleted_nor_replaced_and_nobody_is_blamed_for_that() {
+    let cluster = studio(0);
+    std::os::unix::fs::symlink("one", cluster.path("reel/a/latest")).unwrap();
+    cluster.admin().ok("share reel --name reel");
+    let (_, ana) = (fetched(&cluster), cluster.agent(1));
+    fs::remove_file(cluster.path("ana/a/latest")).unwrap();
+    let ran = ana.run("submit ana --delete");
+    assert_eq!(ran.code, 0);
+    assert_says(&ran.stderr, &["the share keeps 1 link", "a/latest"]);
+    write(cluster.path("ana/a/latest"), "a file");
+    assert_says(&ana.refused(2, "submit ana"), &["a folder or a link is at `a/latest`"]);
+    assert!(cluster.path("reel/a/latest").is_symlink());
+}
+
+#[test]
 fn a_dry_run_of_put_sends_nothing() {
     let cluster = studio(0);
     let (cap, ana, before) = (fetched(&cluster), cluster.agent(1), newest(&cluster));

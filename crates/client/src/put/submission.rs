@@ -37,6 +37,8 @@ pub struct Submission {
     hashed: Vec<(Item, Change)>,
     /// The new names that the share excludes.
     pub excluded: Vec<SharePath>,
+    /// The links that the copy has lost. No delivery deletes one.
+    pub missing_links: Vec<SharePath>,
     /// Whether an earlier release made the copy, so that its deletions cannot be seen.
     pub lacks_names: bool,
 }
@@ -148,7 +150,9 @@ impl Client {
             }
         };
         let (copy, mut survey) = spawn_blocking(look).await.map_err(stopped)??;
-        survey.missing.retain(|path| writers.iter().any(|it| it.1.covers(path)));
+        for missing in [&mut survey.missing, &mut survey.missing_links] {
+            missing.retain(|path| writers.iter().any(|it| it.1.covers(path)));
+        }
         let mut excluded = BTreeSet::new();
         for (cap, scope) in writers {
             let is_new = |it: &&Item| scope.covers(it.path.path()) && !copy.knows(it.path.path());
@@ -215,7 +219,7 @@ impl Client {
 /// Hashes the suspects, and makes the changes. It waits for the disk.
 fn compare(
     copy: Arc<Fetched>,
-    Survey { suspects, missing }: Survey,
+    Survey { suspects, missing, missing_links }: Survey,
     scopes: &[Scope],
     excluded: Vec<SharePath>,
 ) -> Result<Submission, Refusal> {
@@ -259,7 +263,14 @@ fn compare(
         change.moved_from = alike.and_then(Vec::pop).cloned();
     }
     changes.extend(missing.iter().map(|path| Change::deletion(path, copy.expected_at(path))));
-    Ok(Submission { lacks_names: !copy.has_index(), copy, changes, hashed, excluded })
+    Ok(Submission {
+        lacks_names: !copy.has_index(),
+        copy,
+        changes,
+        hashed,
+        excluded,
+        missing_links,
+    })
 }
 
 /// Like `canonicalize`, for a path whose last names may be missing.
