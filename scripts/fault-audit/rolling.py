@@ -5,9 +5,11 @@ It is the only round of its run, and `scripts/next-release.py` builds that relea
 
 import json
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
+from itertools import count
 from math import inf
 from pathlib import Path
 from threading import Event
@@ -136,12 +138,24 @@ class Roll:
         self.cluster.heal()
 
     def make_lead(self, wanted: Node) -> None:
-        """Stops the leader and starts it again, until the right one follows."""
+        """Stops the leader and starts it again, until it has chosen the right heir."""
+        tries = count()
 
         def leads() -> bool:
-            if (leader := self.cluster.leader()) is not wanted:
-                self.swap(leader, leader.binary)
-            return leader is wanted
+            if (leader := self.cluster.leader()) is wanted:
+                return True
+            # The heir is whoever has stored the most, so ties may keep going to the same two.
+            if next(tries) >= 2:
+                rivals = [it for it in self.cluster.grantors if it not in (leader, wanted)]
+                for rival in rivals:
+                    rival.pause()
+                time.sleep(0.1)
+                leader.process.terminate()
+                time.sleep(0.02)
+                for rival in rivals:
+                    rival.start()
+            self.swap(leader, leader.binary)
+            return False
 
         until(f"{wanted.name} to lead", leads)
 
