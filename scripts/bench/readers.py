@@ -59,7 +59,7 @@ class Cluster:
     @contextmanager
     def tool(self, tool: str, cap: str) -> Iterator[tuple[int, str]]:
         """A running mount or gateway: its process, and the folder or URL that it serves."""
-        for block in self.top.glob("*/agent-1/cache/blocks/" + "?" * 32):
+        for block in self.top.glob("agent-1/cache/blocks/" + "?" * 32):
             block.unlink(missing_ok=True)
         folder = [str(self.top / "mnt"), "--foreground"] if tool == "mount" else []
         with started(self.command("agent-1", tool, cap, *folder)) as (pid, line):

@@ -29,10 +29,14 @@ const MAX_PARTS: usize = 16;
 const PARTS_IN_A_ROW: usize = 2;
 const ALIGNMENT: u64 = 4 << 10;
 
-/// How much a read of `length` says for a stream. A piece says little, but over a long link the round
-/// trips to find out would cost more than the blocks.
+/// How much a read of `length` says for a stream. A piece says little. Over a long link two reads
+/// are enough, as the round trips to find out would cost more than the blocks.
 pub(crate) fn evidence(length: u64, depth: Depth) -> u64 {
-    if length == PIECE_BYTES && depth.bytes < FAR_BYTES { 1 } else { READ_EVIDENCE }
+    match length {
+        _ if depth.bytes >= FAR_BYTES => STREAM_EVIDENCE / 2,
+        PIECE_BYTES => 1,
+        _ => READ_EVIDENCE,
+    }
 }
 
 /// Whether a reader is a stream, if its reads in a row have this [`evidence`] and so many `bytes` in
