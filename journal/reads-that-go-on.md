@@ -12,7 +12,7 @@ At fd4c3a65 the peer was within twice its floor, and the tools were not. A scatt
 
 ## The rule
 
-A read goes on from another only if it starts within 256 KiB of that one's end. It fetches its own range, in two parts at once if it crosses a block's end. Whole blocks are for a file's start, a read that goes on from a whole block or from two parts, a request of over 1 MiB, and four reads in a row. It is in `pipeline/parts.rs`.
+A read goes on from another only if it starts within 256 KiB of that one's end. It fetches its own range, in two parts at once if it crosses a block's end. Whole blocks are for a file's start, a read that goes on from a whole block or from two parts, a request of over 1 MiB, and four reads in a row, or two over a long link. It is in `pipeline/parts.rs`.
 
 Parts still come out of [the sixteenth](scattered-reads.md), so a count from `--passes` is as safe as it was. A stream that starts after a seek now spends up to three units more on parts, or eleven if it reads 128 KiB at a time on a LAN.
 
@@ -27,9 +27,16 @@ This took three tries, as kernels differ. Figures are bytes sent for each wanted
 | Four reads in a row | | 3.1 |
 | Four reads, where a piece of exactly 128 KiB counts a third | 2.1 | |
 
+The last row was before a fix for reads that overlap in time, which were counted twice.
+
 We first assumed that every read comes in pieces of 128 KiB. A trace showed that Linux 7.3 sends up to 1 MiB at once, and then reads two more MiB ahead of it. We then counted reads in place of bytes, and the other machine's figure suggests that its kernel does send pieces.
 
 **The kernel alone asks for 1.5 times what the program wants**: 53.8 kB for each read, by `strace` of the mount. So the target of 1.2 is out of a mount's reach with these reads. Direct I/O would give exact ranges, and lose the page cache and `mmap`. It was not tried.
+
+## What the rule cost streams, and how that showed
+
+- A test of exact counts failed twice in ten runs, with 6 units for 5. A stream's read had overtaken the one at its block's start, and fetched a part. A run from a file's start is a stream again once it has passed 256 KiB.
+- At 40 ms and 1 Gbit/s, one reader of a file or of frames had the same speed and units as before, through the mount, the gateway or Python. Four threads that each began inside one file fell from 91 MB/s to 80, in two runs of a debug build. So two reads in a row make a stream over a long link.
 
 ## Then the threads
 
@@ -48,3 +55,14 @@ mimalloc costs each job 3.5 MiB, so servers stay without it. A heap for each thr
 The gateway read its record of parts on another thread for every request. It now keeps the rows, and asks the kernel from memory whether the two files have changed. A trial of that alone saved 22 to 31% with one caller.
 
 Python polled before each call of its socket, and each call hands the interpreter to another thread. The kernel keeps the time limit now.
+
+## What stands in the way
+
+| Row | Measured | Why |
+|---|---|---|
+| The mount and the gateway | A profile with 16 threads has wake-ups at 22 to 26%, copies at 6 to 8% and BLAKE3 at 4 to 8%. Nothing else passes 4% | Each read wakes its caller's task, the connection's task, and the caller's again. Only three or four cores are busy, so the one task of a connection is the likely limit. That was not shown |
+| Python | About 160 calls and 200 µs of the interpreter for a read, on a busy machine. Keeping the gateway takes 30% of that, and HTTP 25% | Threads share the interpreter, so only fewer calls or native code would help |
+| `get` of 100,000 small files | 17.5 s, where rsync and `sync` took 6.2, in one run each. `fdatasync` is 19% of its processor time, and waking the 64 threads that call it up to 14% | It syncs each file before it names it, and rsync syncs once. One `syncfs` for a group would wait for every other writer on that disk. It was not tried |
+| `find -ls` of those | 1.9 s on idle cores, and 0.6 s on the disk. Nothing was changed for it | A fifth of the mount's time is BLAKE3 of short inputs, such as proofs of rows, inode numbers and records of dates |
+
+The library's cost at a low rate, and a mirror's hit and miss, were not worked on.
