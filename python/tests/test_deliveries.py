@@ -4,6 +4,7 @@ import asyncio
 import mmap
 import multiprocessing
 import os
+import queue
 import re
 import signal
 import subprocess
@@ -11,8 +12,9 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from contextvars import copy_context
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -168,6 +170,28 @@ def write_in_two_steps(folder: Path, go: Path) -> None:
     write(folder / "second")
 
 
+class OwnPool(Executor):
+    """Like joblib's, it is none of the standard pools, and keeps a worker that is no daemon."""
+
+    def __init__(self) -> None:
+        self.tasks: queue.Queue[Any] = queue.Queue()
+        self.worker = threading.Thread(target=self.work)
+        self.worker.start()
+
+    def work(self) -> None:
+        for future, task in iter(self.tasks.get, None):
+            future.set_result(task())
+
+    def submit(self, task: Any, /, *_: Any, **__: Any) -> Future[Any]:
+        future: Future[Any] = Future()
+        self.tasks.put((future, task))
+        return future
+
+    def shutdown(self, *_: Any, **__: Any) -> None:
+        self.tasks.put(None)
+        self.worker.join()
+
+
 def start_worker(kind: str, stack: ExitStack, *arguments: Path) -> None:
     """``stack`` waits for its end."""
     work, fork = partial(write_in_two_steps, *arguments), multiprocessing.get_context("fork")
@@ -178,12 +202,30 @@ def start_worker(kind: str, stack: ExitStack, *arguments: Path) -> None:
     elif kind in ("threads", "processes"):
         executor = ThreadPoolExecutor(1) if kind == "threads" else ProcessPoolExecutor(1, fork)
         stack.enter_context(executor).submit(work)
+    elif kind == "program":
+        idle = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+        script = 'echo > "$0/first"; until [ -e "$1" ]; do sleep 0.01; done; '
+        script += '[ "$(cat "$1")" != fail ] && echo > "$0/second"'
+        stack.enter_context(idle)
+        stack.enter_context(subprocess.Popen(["sh", "-c", script, *arguments]))
+    elif kind == "own pool":
+        stack.enter_context(fork.Manager())
+        stack.enter_context(OwnPool()).submit(work)
+    elif kind == "task of a task":
+        threads = stack.enter_context(ThreadPoolExecutor(1))
+        threads.submit(threads.submit, work).result()
+    elif kind == "thread of a thread":
+        starter = threading.Thread(target=start_worker, args=("thread", stack, *arguments))
+        starter.start()
+        starter.join()
     else:
         pool = stack.enter_context(fork.Pool(1))
         getattr(pool, kind)(partial(write_in_two_steps, arguments[0]), arguments[1:])
 
 
 WORKERS = ["thread", "process", "threads", "processes", "map_async", "imap_unordered"]
+WORKERS += ["program", "own pool", "task of a task", "thread of a thread"]
+FAILING_WORKERS = ["process", "program", "thread", "threads"]
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
@@ -204,8 +246,10 @@ def test_a_worker_that_is_between_two_files_fails_it(
     assert not (source / "out").exists()
 
 
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
 @pytest.mark.parametrize(
-    ("kind", "end"), [*((it, "go") for it in WORKERS), ("process", "fail"), ("threads", "fail")]
+    ("kind", "end"),
+    [(it, "go") for it in WORKERS] + [(it, "fail") for it in FAILING_WORKERS],
 )
 def test_its_end_waits_for_a_worker_that_is_nearly_done_and_for_no_idle_pool(
     writer: str, source: Path, tmp_path: Path, monkeypatch: Any, kind: str, end: str
@@ -340,6 +384,7 @@ def test_what_a_straggler_adds_while_it_is_sent_is_kept_and_fails_it(
         finally:
             os.kill(cluster.pid("admin"), signal.SIGCONT)
 
+    outside = copy_context()
     with (
         ThreadPoolExecutor(1) as pool,
         pytest.raises(ValueError, match="late` was written after") as raised,
@@ -352,7 +397,7 @@ def test_what_a_straggler_adds_while_it_is_sent_is_kept_and_fails_it(
         os.utime(folder / "frame", (1, 1))
         cluster.pause("admin")
         # The block would wait for a task of its own.
-        in_thread(pool.submit, add_once_it_is_sent)
+        outside.run(pool.submit, add_once_it_is_sent)
     assert names_in(raised.value.kept_folder) == {"frame", "late"}
 
 

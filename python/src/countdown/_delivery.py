@@ -38,7 +38,7 @@ def delivery(
     batch = _Batch(Device.find(home, binary), *to, *options, "--", cap)
     has_ended_cleanly = False
     try:
-        with noting_workers() as workers:
+        with noting_workers(batch.folder) as workers:
             yield batch.folder
         has_ended_cleanly = True
         if batch.is_this_process_own():

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A delivery's block starts a program, and ends while that is between two files. The first is delivered, and
-the block succeeds. In the control the block waits for the program."""
+"""A delivery's block sends its folder to a program through a pipe, and ends while that is between two files.
+The first is delivered, and the block succeeds. In the control the block waits for the program."""
 
 import subprocess
 
@@ -11,10 +11,11 @@ import countdown
 
 def test(s: Studio) -> tuple[bool, str]:
     s.receiving()
-    job = ["sh", "-c", 'echo 1 > "$0/1"; echo; read go; echo 2 > "$0/2"']
+    job = ["sh", "-c", 'read to; echo 1 > "$to/1"; echo; read go; echo 2 > "$to/2"']
     try:
         with countdown.delivery(s.writer(), "out", home=s.homes / "agent-2", binary=s.binary) as to:
-            worker = subprocess.Popen([*job, to], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            worker = subprocess.Popen(job, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+            worker.stdin.write(f"{to}\n".encode())
             worker.stdout.readline()
             if CONTROL:
                 worker.communicate(b"\n")
