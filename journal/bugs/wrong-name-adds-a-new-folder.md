@@ -20,8 +20,8 @@ Any new folder that is shared whole is refused if it has none of the share's fil
 
 It costs one question where a second owner's first folder, or a main folder that follows a job's first shot, has no file of the share. Under release 0.7 those passed only while they had half as much as the share.
 
-A wrong folder that has one of the share's files is refused as a conflict, unless that file has the same bytes. It then is a copy with additions, for all that anyone can see.
+One file in common was enough at first, and an independent test leaked a bid past that with a `.countdownignore`, a `.gitkeep` and an excluded name. Hidden and excluded files no longer count, unless the share has no others. The folder also needs a tenth of the rest, as shows have a template's files in common, or else one file and `--allow-revert`. A folder that has as many is a copy with additions, for all that anyone can see.
 
 ## Test
 
-`a_folder_of_another_share_is_not_added_by_a_slip_of_the_name_however_large_it_is` in `tests/cli/publishing/held_files.rs` now tries the folder before it was ever shared too.
+`a_folder_of_another_share_is_not_added_by_a_slip_of_the_name_however_large_it_is` in `tests/cli/publishing/held_files.rs` now tries the folder before it was ever shared too. `what_all_shows_have_in_common_does_not_make_another_shows_folder_a_copy` has the common files.

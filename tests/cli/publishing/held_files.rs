@@ -103,6 +103,26 @@ fn a_copy_of_a_file_that_the_share_has_deleted_is_held() {
 }
 
 #[test]
+fn what_all_shows_have_in_common_does_not_make_another_shows_folder_a_copy() {
+    let cluster = mirrored();
+    let admin = cluster.admin();
+    for (show, common, frames, option) in [
+        ("hidden", ".countdownignore", 2, ""),
+        ("template", "README", 12, ""),
+        ("excluded", "a.tmp", 2, " --exclude *.tmp"),
+    ] {
+        let fill = format!("echo '#' > $d/{common}; for n in $(seq {frames}); do seq $n > $d/$d$n");
+        shell(&cluster, &format!("for d in {show} {show}2; do mkdir $d; {fill}; done; done"));
+        admin.ok(&format!("share {show} --name {show}"));
+        let slip = format!("share {show}2 --name {show}{option}");
+        assert!(admin.refused(2, &slip).contains("--name"), "{show}");
+        // A partial copy with additions passes.
+        shell(&cluster, &format!("cp -a {show}/{show}1 {show}2"));
+        admin.ok(&slip);
+    }
+}
+
+#[test]
 fn a_folder_of_another_share_is_not_added_by_a_slip_of_the_name_however_large_it_is() {
     let cluster = mirrored();
     let admin = cluster.admin();

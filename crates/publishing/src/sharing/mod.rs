@@ -94,7 +94,10 @@ impl Sharing<'_> {
         let mut larger = versions_to_keep_up_with(&run, options, excluded.bytes)?;
         // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
         let is_new = is_whole && comparison.as_ref().is_some_and(|it| !it.has_base);
-        if is_new && !larger.is_empty() && comparison.iter().any(|it| it.is_a_stranger(&run)) {
+        if is_new
+            && !larger.is_empty()
+            && comparison.iter().any(|it| it.is_a_stranger(&run, &excludes))
+        {
             return Err(LibraryError::Stranger);
         }
         if options.may_lose_half && !is_new {

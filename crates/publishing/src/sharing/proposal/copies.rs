@@ -9,6 +9,7 @@ use countdown_content::store::{Run, StoredVersion};
 use countdown_model::{GroupId, Refusal, Scope, SharePath};
 
 use super::{Comparison, identity, unreadable};
+use crate::Excludes;
 use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded, State};
 
 /// Whether the record with this `head` was made in another directory, even one that had the same path.
@@ -85,14 +86,25 @@ impl Comparison<'_> {
         if is_a_copy { new } else { Vec::new() }
     }
 
-    /// Whether a new folder has none of the share's files, so that `--name` may be a slip. Unless it is another
-    /// share's, it may fill an empty share or be told to replace this one.
-    pub fn is_a_stranger(&self, run: &Run) -> bool {
-        let mut files = self.paths.iter().filter(|it| State::content(it.1.newest).is_some());
-        let joins_files = files.clone().next().is_some() && !self.publishing.allowed.delete_unseen;
-        (joins_files || self.record.has_other_shares())
-            && !self.is_fresh
-            && !files.any(|it| run.has(it.0))
+    /// Whether a new folder has next to none of the share's files, so that `--name` may be a slip. Unless it is
+    /// another share's, it may fill an empty share or be told to replace this one.
+    pub fn is_a_stranger(&self, run: &Run, excludes: &Excludes) -> bool {
+        let files = self.paths.iter().filter(|it| State::content(it.1.newest).is_some());
+        let mut files = Vec::from_iter(files.map(|it| it.0));
+        let allowed = &self.publishing.allowed;
+        let joins_files = !files.is_empty() && !allowed.delete_unseen;
+        if self.is_fresh || !(joins_files || self.record.has_other_shares()) {
+            return false;
+        }
+        // Every show of a studio has the same hidden files, and a few others from its template.
+        let tells = |path: &&SharePath| {
+            !path.parts().any(|it| it.starts_with('.')) && !excludes.hide(path, false)
+        };
+        if files.iter().any(tells) {
+            files.retain(tells);
+        }
+        let enough = if allowed.revert { 1 } else { files.len().div_ceil(10).max(1) };
+        files.iter().filter(|it| run.has(it)).take(enough).count() < enough
     }
 
     /// Only where the folder differs from its own record, as it may be a copy from before those rows.
