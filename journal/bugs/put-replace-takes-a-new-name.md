@@ -25,6 +25,8 @@ The record now marks the paths that each `get` was to fetch. Within them `--repl
 
 A record of release 0.7 has no such marks, and counts as having looked everywhere. A range of frames counts as its whole folder. Both err toward a question.
 
+A scratch folder that was deleted and made again inherited those marks with the rest of the record, and its job's `--replace` was refused. They now go unless the folder has a file that was fetched. [A job that fetches its whole shot](retried-job-cannot-replace.md) is still refused.
+
 ## Test
 
 `a_new_name_replaces_no_file_that_a_colleague_has_put_there` and its twin, `a_job_that_fetched_only_its_plates_replaces_an_earlier_render`, in `tests/cli/writes/edits.rs`.

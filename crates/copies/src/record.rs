@@ -16,7 +16,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use countdown_host::files;
+use countdown_host::{deep, files};
 use countdown_model::{Hash, Origin, Refusal, Scope, ShareId, SharePath, escape};
 
 use super::folding::fold;
@@ -115,10 +115,29 @@ impl Record {
             && let Some(last) = turns(&path).pop().or(of_release_0_4)
         {
             log(last).read_on(&mut record.marks, false).ok();
+            // A scratch folder that was made again has not looked where the one before it did.
+            if !record.has_fetched_some_file_of(folder) {
+                record.marks.all.retain(|(_, mark), _| Mark(*mark) != Mark::COVERED);
+            }
         }
         record.log = Some(log(path));
         record.refresh();
         record
+    }
+
+    /// True also if `folder` cannot be searched.
+    fn has_fetched_some_file_of(&self, folder: &Path) -> bool {
+        let was_fetched = |file: &Path| {
+            let path = file.strip_prefix(folder).ok()?.to_str()?.parse().ok()?;
+            let mut marks = self.marks_at(Place::of(&path, true)).map(|it| it.1);
+            marks.find(|it| *it != it.put())
+        };
+        let mut is_found = false;
+        let searched = deep::walk(folder, |file, status| {
+            is_found = is_found || (!status.is_dir() && was_fetched(file).is_some());
+            Ok(!is_found)
+        });
+        is_found || searched.is_err()
     }
 
     /// Takes what the records of the share's other copies have as listed, since this folder may have been

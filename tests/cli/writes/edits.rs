@@ -259,6 +259,21 @@ fn a_new_name_replaces_no_file_that_a_colleague_has_put_there() {
 }
 
 #[test]
+fn a_folder_that_is_made_again_has_looked_nowhere_unless_it_has_the_fetched_files() {
+    let artists = Artists::new();
+    artists.edit("w2/comp/new.nk", "theirs");
+    artists.delivers(2, "w2 --replace");
+    let run = |script| {
+        assert!(artists.cluster.command("sh").args(["-ec", script]).status().unwrap().success());
+    };
+    run("mv w1 old; cp -a old w1; echo mine > w1/comp/new.nk");
+    let put = format!("put {} w1 --replace", artists.writes[0]);
+    assert!(artists.cluster.agent(1).refused(2, &put).contains("has not fetched"));
+    run("mv w1 older; mkdir -p w1/comp; echo render > w1/comp/new.nk");
+    artists.delivers(1, "w1 --replace");
+}
+
+#[test]
 fn a_job_that_fetched_only_its_plates_replaces_an_earlier_render() {
     let artists = Artists::new();
     let (admin, agent) = (artists.cluster.admin(), artists.cluster.agent(1));
