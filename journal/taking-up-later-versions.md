@@ -16,7 +16,7 @@ Each home notes the last version that it published, with its number, its exclude
 | The sharing owner tells the group | It could then make another owner a mirror without consent. Each device speaks for itself |
 | Taking up confirms the share | A folder can be later than every home, if its home was lost. So the share stays unconfirmed, and a `share` that fails can be repeated |
 | The folder's record is no longer needed, and 619 lines go | Homes of 0.7 have no note, and lost homes have none either. `proposal/restored.rs`, `since_backup.rs` and `late_excludes.rs` all stay, for versions that nobody can hand in. Only the guesses about who may have later work went, about 70 lines for about 550 |
-| An owner that answers has told all | The manual advises keeping a copy of a home, and such a copy would answer "nothing later". The note holds its own inode and time of birth, and a copy leaves its owner's excludes in doubt, as before. A snapshot of the whole disk still passes |
+| An owner that answers has told all | The manual advises keeping a copy of a home, and such a copy would answer "nothing later". The note holds its own inode and time of birth, and a copy leaves its owner's excludes in doubt, as before. A snapshot of the whole disk passed, until [a witness in memory](bugs/snapshot-answers-for-a-later-exclude.md) was added |
 | Only owners need be heard | A later version can have a name that a dropped owner excluded later still. Release 0.7 asked about that name, and after a take-up nothing would. So a take-up waits for former owners too |
 
 ## Options that were not built

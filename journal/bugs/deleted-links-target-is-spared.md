@@ -18,7 +18,9 @@ A path that a grant names is no typo, so the search of earlier versions stopped 
 
 In part. The search goes on until it finds the path, also in versions that only a capability pins.
 
-What is left: a device that can list no version with the link. That is any but the publisher, if no mirror holds such a version and no live capability pins one. Revoke on the publisher, or name the target.
+If no version that it can list has the path, it asks each serving owner where the path led in the 15 versions before the newest. The answer has paths and no files. Two owners may name two targets, and both are revoked.
+
+What is left: every owner that has a version with the link is off, and no mirror holds one. Revoke on the publisher, or name the target.
 
 | Way | Against it |
 |---|---|
@@ -33,8 +35,8 @@ A deleted path that a reader's grant names is sought in up to 16 versions. The c
 
 If the publisher is off or lost, no running device knows that the path was a link. It looks like any deleted shot, whose revocation is complete.
 
-While the publisher serves, a fix is possible, and was not built: a new request by which an owner asks it only where a path led in a recent version. That would leave a revocation's reach depending on whether a laptop is on. The spared grant is of a path that still exists, and `revoke --path` of that path ends it.
+The spared grant is of a path that still exists, and `revoke --path` of that path ends it.
 
 ## Test
 
-`a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link` in `tests/cli/receipts/paths.rs`. `so_it_is_by_a_device_that_can_list_no_version_with_the_link` is expected to fail.
+`a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link` in `tests/cli/receipts/paths.rs`. `the_publisher_tells_where_deleted_frames_and_their_folders_led` has frames. `so_it_is_if_no_running_device_has_a_version_with_the_link` is expected to fail.

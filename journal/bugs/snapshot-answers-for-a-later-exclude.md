@@ -1,6 +1,6 @@
 # A home from a snapshot answers for excludes that it never saw
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,14 +18,18 @@ An owner's answer to the first `share` ends the doubt about its excludes. Its no
 
 Each owner now also sends what the records in its folders say of their last publication. If one has a version or a pattern that the group lacks, that owner's excludes stay in doubt. This also covers a note that a power cut has left behind. It costs a needless question if a rehearsal was the last to share the folder.
 
-The case remains if the folder has gone back too, is not mounted, or was first shared after the snapshot, and no serving peer has heard of the exclude. Nothing then differs from an owner that changed nothing. Believing no owner would refuse every new name after every restore.
+That left a folder which has gone back too. It was first called unfixable, since no device has a trace of the exclude, and release 0.7 leaks too once that owner has shared again. But that owner's `share` is a chance to give the exclude again, and the question needs no trace: it needs only that no owner is believed without proof.
 
-## Why the rest has no fix
+So each publication also leaves a witness in the runtime folder, as a grantor's disk does: a hash of the boot and the note. An owner answers for its excludes only if that matches. Versions are still taken up without it.
 
-After the snapshot is put back, no device has any trace of the exclude: it was told only to the lost grantors and written only to the lost state of that disk.
+| The home | Its witness | Other owners' new names |
+|---|---|---|
+| Is current, and has published since the boot | Matches | Pass |
+| Went back, with no reboot | Is of a later note | Are asked about |
+| Was rebooted or moved, or has never published | Is missing | Are asked about, as in release 0.7 |
 
-Release 0.7's question did not close this. It asked until that owner had shared again, and a home from a snapshot shares again without the exclude. The script was played on 0.7 with that one further `share`, which a restore there requires: the file got out, with exit 0. So the question only put the leak off, and it was asked of every new name after every restore. Bringing it back is the one choice that is left, and this is the one story that went from a question to a silent result.
+Believing an owner that has never published would spare a question, but a snapshot from before its first `share` says the same. Believing nobody is simpler, and would ask after every restore of a share with two owners. A machine that is resumed with its memory passes, and [the promises](../../docs/promises.md#trust) rule that out.
 
 ## Test
 
-`a_home_from_a_snapshot_does_not_answer_for_a_later_exclude_that_its_folder_records` in `tests/cli/restore/taking_up.rs`. `scripts/known-bugs/operator/snapshot-answers-for-a-later-exclude.py` is expected to fail.
+`a_home_from_a_snapshot_does_not_answer_for_a_later_exclude_that_its_folder_records` and `nor_does_it_if_its_folder_has_gone_back_too` in `tests/cli/restore/taking_up.rs`.

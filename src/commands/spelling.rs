@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
+use countdown_mirror::ask_where_links_led;
 use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath, escape};
@@ -193,6 +194,14 @@ impl Lookup {
             if !is_gone {
                 return Err(why);
             }
+        }
+        // No peer lists a version that only its publisher has.
+        let named = Vec::from_iter(self.missing.iter().filter(|item| !unnamed.contains(item)));
+        let unheld = versions.iter().filter(|it| library.catalog(share.id, it.root).is_err());
+        let roots = Vec::from_iter(unheld.map(|it| it.root).take(VERSIONS_SEARCHED - 1));
+        if !named.is_empty() && !roots.is_empty() {
+            let paths = widest(Some(joined(named.into_iter())?)).await?;
+            self.targets.extend(ask_where_links_led(client, share, roots, paths).await?);
         }
         // A path that a grant names was spelled right, even if no version has it.
         self.missing.retain(|item| unnamed.contains(item));

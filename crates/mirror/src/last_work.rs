@@ -4,14 +4,16 @@
 //! owner. What a device has merely mirrored can raise a question, and never becomes the newest version.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use countdown_client::Client;
 use countdown_content::Library;
+use countdown_host::machine;
 use countdown_model::group::Endpoint;
 use countdown_model::lineage::{Published, Recorded};
 use countdown_model::upkeep::{FromMirror, LastWork, Upkeep};
@@ -58,6 +60,10 @@ impl<'a> LastPublished<'a> {
     /// Call it once the group has the version. It is not synced: if the note is lost, the library
     /// still has a version that no note names, and a restore asks about that.
     pub fn note(self, published: Published) -> io::Result<()> {
+        // If it is not written, it confirms no note from now on.
+        if let Ok((witness, text)) = self.witness(&published) {
+            fs::write(witness, text).ok();
+        }
         let mut made = match self.load() {
             Some((note, true)) if note.published == published => return Ok(()),
             Some((note, _)) => note.made,
@@ -107,7 +113,11 @@ impl<'a> LastPublished<'a> {
         let mut folders = Vec::from_iter(BTreeSet::from_iter(recorded));
         // The note answers for every earlier version.
         folders.retain(|it| !published.follows(&it.history));
-        Ok(LastWork { published: Some(published), is_served, is_original, made, newest, folders })
+        let is_witnessed = self
+            .witness(&published)
+            .is_ok_and(|(witness, text)| fs::read(witness).is_ok_and(|it| it == text));
+        let published = Some(published);
+        Ok(LastWork { published, is_served, is_original, made, newest, folders, is_witnessed })
     }
 
     /// Has the group take that version up, with this device as its publisher.
@@ -129,6 +139,15 @@ impl<'a> LastPublished<'a> {
         let found = File::open(self.home.path().join(self.file())).and_then(|it| identity(&it));
         let is_original = found.is_ok_and(|it| it == note.identity);
         Some((note, is_original))
+    }
+
+    /// A file that does not go back with the home's disk, and what it holds while `published` is the last.
+    fn witness(self, published: &Published) -> io::Result<(PathBuf, Vec<u8>)> {
+        let note = self.home.path().canonicalize()?.join(self.file());
+        let name = format!("published-{}", blake3::hash(note.as_os_str().as_bytes()));
+        let mut text = blake3::Hasher::new();
+        serde_json::to_writer(text.update(&machine::boot_id()?.0), published)?;
+        Ok((machine::runtime_folder()?.join(name), text.finalize().as_bytes().into()))
     }
 
     fn file(self) -> String {

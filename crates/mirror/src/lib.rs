@@ -14,6 +14,7 @@ mod copying;
 mod disk_limit;
 mod disks;
 mod export;
+mod former_links;
 mod gc;
 mod groups;
 mod holding;
@@ -51,6 +52,7 @@ use countdown_model::Refusal;
 
 pub use claims::check_former_copy;
 pub use export::{Export, Exported, Lost};
+pub use former_links::ask_where_links_led;
 pub use gc::{Freed, forget, hold_off_pruning, prune};
 pub use last_work::{LastPublished, ask_for_last_work};
 pub use later_work::{

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::calls::{Gains, LONGEST_EXCHANGE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
+use crate::former_links::former_targets;
 use crate::store::Store;
 use crate::turns::Turns;
 use crate::{LastPublished, Replicator, ShareRecords, WithdrawnList, blocking, while_awaited};
@@ -120,6 +121,7 @@ impl Replicator {
                 | Upkeep::SetAside
                 | Upkeep::LaterWork
                 | Upkeep::LastWork
+                | Upkeep::FormerLinks { .. }
                 | Upkeep::MissingManifests
                 | Upkeep::HasPruned { .. }
                 | Upkeep::Withdrawals(_)
@@ -184,6 +186,11 @@ impl Replicator {
                 let (home, library) = (self.home.clone(), self.library.clone());
                 let tell = move || LastPublished::of(&home, &name).tell(&library, share);
                 Ok(FromMirror::LastWork(blocking(tell).await?.into()))
+            }
+            Upkeep::FormerLinks { roots, paths } if is_owner || is_admin => {
+                let library = self.library.clone();
+                let seek = move || former_targets(&library, share, &roots, &paths);
+                Ok(FromMirror::Targets(blocking(seek).await?))
             }
             Upkeep::HandIn if is_owner => {
                 LastPublished::of(&self.home, &name).hand_in(&self.client).await?;

@@ -61,6 +61,9 @@ pub enum Upkeep {
     LastWork,
     /// It then has another owner tell the group of [`LastWork::published`].
     HandIn,
+    /// An owner or an administrator asks an owner where the links on `paths` last led in these versions, of
+    /// which the latest comes first.
+    FormerLinks { roots: Vec<Hash>, paths: Scope },
 }
 
 /// What a device had of a share last.
@@ -78,6 +81,9 @@ pub struct LastWork {
     pub made: Vec<u64>,
     /// What each folder that it has shared records of its last publication. A folder can be later than its home.
     pub folders: Vec<crate::lineage::Recorded>,
+    /// Whether its machine's memory confirms that `published` is its last publication. A snapshot of its disk
+    /// would say all the rest.
+    pub is_witnessed: bool,
 }
 
 impl LastWork {
@@ -215,6 +221,7 @@ pub enum FromMirror {
     Lacks(Vec<u32>),
     Shares(Vec<Name>),
     LastWork(Box<LastWork>),
+    Targets(Option<Scope>),
 }
 
 /// What a device keeps of a share, and no command deletes. Each is named as in its `HOME/mirrors`.

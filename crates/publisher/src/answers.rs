@@ -17,8 +17,10 @@ pub(super) struct Answers<'a> {
 /// What is left of the answers once the group has taken up the owners' versions.
 #[derive(Default)]
 pub(super) struct Heard {
-    /// The owners that have published nothing, and no exclude, that the group lacks.
+    /// The owners whose homes have published nothing, and no exclude, that the group lacks.
     pub complete: Vec<Name>,
+    /// Those of them that can show that their homes are not from a snapshot. Only these answer for their excludes.
+    pub witnessed: Vec<Name>,
     /// Each device whose last version no owner accounts for, with its root.
     pub unexplained: Vec<(Name, Hash)>,
 }
@@ -80,8 +82,10 @@ impl Answers<'_> {
             let is_old = work.published.iter().any(|it| it.version.root == root && is_known(it));
             (!is_old).then(|| (device.clone(), root))
         });
+        let complete = Vec::from_iter(self.of_owners().filter(has_no_more).map(|it| it.0.clone()));
         Heard {
-            complete: self.of_owners().filter(has_no_more).map(|it| it.0.clone()).collect(),
+            witnessed: complete.iter().filter(|it| self.work[*it].is_witnessed).cloned().collect(),
+            complete,
             unexplained: unexplained.collect(),
         }
     }

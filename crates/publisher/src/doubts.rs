@@ -46,7 +46,7 @@ impl Doubts {
             marks.extend(share.owners.iter().map(mark));
             marks.extend((had_several && share.owners.len() == 1).then_some(ANYONE));
         }
-        marks.retain(|it| heard.complete.iter().all(|owner| mark(owner) != *it));
+        marks.retain(|it| heard.witnessed.iter().all(|owner| mark(owner) != *it));
         // The backup lacks the owners that came later, and a device may have lost its home with the group.
         marks.extend(since.excluders.keys().copied().map(mark_of));
         let last_own = since.excluders.get(&owners_number(myself)).copied();

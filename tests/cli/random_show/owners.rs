@@ -258,14 +258,18 @@ impl<'a> Studio<'a> {
         disks.filter(|disk| disk.is_away).for_each(Disk::go_or_come);
     }
 
-    /// The owner `at` then shares with no option, whoever has published last.
+    /// The owner `at` then shares with no option, whoever has published last, unless some owner never has.
     fn restore(&mut self, at: usize) {
         self.bring_disks_back();
         self.owners[at].finish_saving();
         self.fetch(at);
         self.owners.iter_mut().for_each(|owner| owner.watch = None);
         self.grantors.restore(self.cluster, &DEVICES);
-        let ran = self.run_share(at, "", |ran| ran.code != 6);
+        // Such an owner cannot show that its home is not from a snapshot.
+        let has_published =
+            |it| self.cluster.device(it).home.join("last-version-reel.json").exists();
+        let option = if DEVICES.into_iter().all(has_published) { "" } else { " --allow-exposure" };
+        let ran = self.run_share(at, option, |ran| ran.code != 6);
         if ran.code != 0 {
             // A watch may have been killed after publishing, and before its home had noted that.
             let is_unnoted = self.has_watched && ran.stderr.contains("no owner could hand in");

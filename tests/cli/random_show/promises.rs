@@ -122,7 +122,9 @@ impl<'a> Studio<'a> {
             _ => {
                 self.fetch_all();
                 self.grantors.restore(self.cluster, &PEERS);
-                self.go_on("");
+                // An owner that has never published cannot show that its home is not from a snapshot.
+                let note = self.cluster.device("peer-1").home.join("last-version-reel.json");
+                self.go_on(if note.exists() { "" } else { " --allow-exposure" });
                 Grantors::back_up(self.cluster);
             }
         }

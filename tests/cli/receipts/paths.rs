@@ -215,7 +215,7 @@ fn a_links_target_is_revoked_before_a_deleted_path_is_sought() {
 
 #[test]
 fn a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link() {
-    for (revoker, mirror) in [("peer-1", None), ("agent-2", Some("admin"))] {
+    for (revoker, mirror) in [("peer-1", None), ("agent-2", Some("admin")), ("admin", None)] {
         let cluster = studio();
         let owner = cluster.device("peer-1");
         let grant = |how| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {how}"));
@@ -229,16 +229,40 @@ fn a_deleted_links_last_target_is_revoked_although_a_grant_names_the_link() {
     }
 }
 
+#[test]
+fn the_publisher_tells_where_deleted_frames_and_their_folders_led() {
+    for (path, changes) in [
+        ("cut/p.#.exr@7-8", &["rm cut/p.7.exr"][..]),
+        ("v002/p.#.exr@1-2", &["rm -r v002; ln -s v003 v002", "rm v002"]),
+    ] {
+        let cluster = studio();
+        let owner = cluster.device("peer-1");
+        let grant =
+            |path| owner.ok(&format!("grant reel --to agent-1 --reads 9 --follow --path {path}"));
+        let [_, target, other] = [path, "v003", "cut/other"].map(grant);
+        for change in changes {
+            shell(&cluster, &format!("cd reel; {change}"));
+            owner.ok("share reel --name reel --delete");
+        }
+        cluster.admin().ok(&format!("revoke --share reel --path {path} --wait"));
+        cluster.agent(1).refused(4, &format!("cat {target} v003/p.1.exr"));
+        cluster.agent(1).bytes(&format!("cat {other} cut/other"));
+    }
+}
+
 /// An open bug: see `journal/bugs/deleted-links-target-is-spared.md`.
 #[test]
 #[should_panic = "the target was spared with exit 0"]
-fn so_it_is_by_a_device_that_can_list_no_version_with_the_link() {
+fn so_it_is_if_no_running_device_has_a_version_with_the_link() {
     let cluster = studio();
     let owner = cluster.device("peer-1");
     let grant = |how| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {how}"));
-    let [_, target] = ["latest", "v003 --follow"].map(grant);
+    let [_, target] = ["latest --follow", "v003 --follow"].map(grant);
     std::fs::remove_file(cluster.path("reel/latest")).unwrap();
     owner.ok("share reel --name reel");
+    owner.ok("mirror add reel --to admin");
+    owner.ok("share reel --name reel --wait");
+    cluster.stop("peer-1");
     let revoked = cluster.admin().run("revoke --share reel --path latest").code;
     let read = cluster.agent(1).run(&format!("cat {target} v003/p.1.exr")).code;
     assert!((revoked, read) != (0, 0), "the target was spared with exit 0");

@@ -145,6 +145,45 @@ fn a_home_from_a_snapshot_does_not_answer_for_a_later_exclude_that_its_folder_re
 }
 
 #[test]
+fn nor_does_it_if_its_folder_has_gone_back_too() {
+    for reboot in ["true", "rm runtime/published-*"] {
+        let sandbox = Sandbox::new();
+        let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+        drop(serving);
+        admin.ok("owners reel --add partner");
+        group.back_up();
+        let home = admin.home.display();
+        shell(&sandbox, "cp -a reel copy; echo secret > copy/budget");
+        shell(&sandbox, &format!("cp -al {home} saved; cp -a reel saved-reel"));
+        admin.ok(&format!("{FIRST} --exclude budget"));
+        shell(&sandbox, &format!("rm -r {home} reel; mv saved {home}; mv saved-reel reel"));
+        shell(&sandbox, reboot);
+
+        group.restore(" --trust-all", &[&partner]);
+        let _serving = admin.start("serve");
+        let said = partner.refused(2, SECOND);
+        assert!(said.contains("`budget` on purpose"), "{said}");
+    }
+}
+
+/// A snapshot from before its first `share` would say the same.
+#[test]
+fn nor_does_a_home_that_has_never_published() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    drop(serving);
+    admin.ok("owners reel --add partner");
+    group.back_up();
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = partner.start("serve");
+    write(sandbox.path("reel/budget"), "secret");
+    assert!(admin.refused(2, FIRST).contains("`budget` on purpose"));
+    admin.ok(&format!("{FIRST} --allow-exposure"));
+    write(sandbox.path("reel/next"), "work");
+    admin.ok(FIRST);
+}
+
+#[test]
 fn a_version_is_not_taken_up_past_an_owner_that_the_restore_has_dropped() {
     let sandbox = Sandbox::new();
     let (mut group, [admin, _], serving) = with_a_share(&sandbox);
