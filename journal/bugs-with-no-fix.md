@@ -35,3 +35,19 @@ The reader did not agree that these are impossible.
 ## The plan was wrong, or too quick
 
 Two of the 16 were narrowed after all, and stay among the ordinary open bugs. [A late removal](bugs/late-removal-undoes-anothers-addition.md) now yields once to another device's addition. [An absent owner](bugs/absent-owner-loses-its-say.md) is now waited for after a restore, or passed over by name.
+
+## Eleven more
+
+A later round of fixes left eleven, and they were read again in the same way. Each file has the reading.
+
+| Bug | No fix, because |
+|---|---|
+| [A scratch folder that was shared whole](bugs/scratch-folder-passes-for-a-trim.md) | Its twin is every deletion |
+| [A lost lender](bugs/lost-lender-keeps-its-loan.md) | Its twin is a lender that is cut off |
+| [An absent owner](bugs/absent-owner-loses-its-say.md), in what is left of it | No device has the fact, or a name to doubt |
+| [A killed peer's last counts](bugs/crash-loses-read-log.md) | No order of a send and a write is exact |
+| [A worker that nothing shows](bugs/unknown-worker-is-delivered-half.md) | Its twin is a gateway that outlasts the block. A program that is given the folder is now waited for |
+| [rclone's `--checksum`](bugs/rclone-checksum-keeps-a-retake.md) | The fix costs more: a second hash of every file |
+| [A late removal](bugs/late-removal-undoes-anothers-addition.md), in what is left of it | The fix costs more: two owners could hold off a removal |
+
+The reader did not agree on four. [The home from a snapshot](bugs/snapshot-answers-for-a-later-exclude.md) was mended. [The draft after two upgrades](bugs/draft-undoes-a-fix-after-two-upgrades.md), [the locked record](bugs/unshared-record-loses-a-deletion.md) and [the plain copy](bugs/plain-copy-replaces-all.md) each have a fix that is not built. All four arguments had looked for the missing fact in one place only, or had forgotten that a question needs no fact.

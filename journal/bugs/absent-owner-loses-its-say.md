@@ -30,6 +30,10 @@ A backup after the change closes all three, as the script's control shows.
 
 No bit on any running device depends on whether the absent owner excluded that name. So a rule must treat both histories alike. To refuse in both stops every new name in a share that was made after the backup, and every delivery after an owner has left, with no device that could ever lift it.
 
+## A second reading
+
+Agreed. [The snapshot's fix](snapshot-answers-for-a-later-exclude.md) doubts a known owner. Here the group has no name to doubt: the share looks like any new one, and a removed owner can never answer.
+
 ## Test
 
 `scripts/known-bugs/operator/absent-owner-loses-its-say.py` is expected to fail.

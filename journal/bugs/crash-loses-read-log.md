@@ -43,6 +43,10 @@ The log of a killed peer lacks its last second's counts until the peer next star
 
 A killed process writes nothing, and a count that is synced before each reply names replies that never left. That was tried, and is above. The log already has a synced line for every file that was sent, so only how often it was read waits for the next start.
 
+## A second reading
+
+Agreed. A thread that writes each count at once would shorten the second and not end it, and would give the log a line for each read. A line that marks each start and clean stop would not tell a dead peer from one that is running.
+
 ## Test
 
 `the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. `a_killed_peers_read_log_gets_each_count_or_says_that_it_has_a_gap` in `tests/cli/faults.rs`, and the test in `src/read_log/counts.rs`. `scripts/known-bugs/assorted/crash-loses-read-counts.py` shows what is left.

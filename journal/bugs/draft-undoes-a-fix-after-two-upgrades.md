@@ -22,6 +22,10 @@ See that fix. A plain `get` of the newest version into the folder marks the rows
 
 Release 0.7 has already overwritten the fact. Its record of such a folder equals that of a folder which published those files itself, and there putting an older file back is an edit that needs no option. Doubting every row of a record from 0.7 would ask that of every upgraded owner, to guard the few that fetched under 0.6.
 
+## A second reading
+
+Not agreed. The folder's record has lost the fact, but the home has not: `get` keeps its own record in `cache/copies`, and the script's homes have one. A row whose content that record marks as downloaded could count as fetched. That fails only if the cache was cleared, or another device fetched. It was not built.
+
 ## Test
 
 `scripts/known-bugs/operator/draft-undoes-a-fix-after-two-upgrades.py` is expected to fail. It starts from homes that the two releases recorded.

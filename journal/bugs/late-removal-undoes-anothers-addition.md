@@ -30,6 +30,10 @@ One more round trip for an ending, if its device has not heard of another device
 
 A sender that has ended sends the same last message as one that still waits for its answer. If the leader always yields, an owner that keeps adding itself can never be removed. If it ever does not, that copy can be the late one. Only a clock could tell them apart, and of the two errors this one ends access.
 
+## A second reading
+
+It is not impossible. An ending could always yield to a third device, and only once to the device that it removes. But two owners could then hold off each other's removal, and with it the end of their grants. Agreed that the present error is the safer one.
+
 ## Test
 
 `a_late_removal_undoes_no_later_addition_by_another_device` in `crates/grantor/tests/group/late.rs`, and `an_ending_yields_once_to_a_device_that_keeps_adding` in `office/fences.rs`. `nor_does_one_that_has_yielded_before` is expected to fail.

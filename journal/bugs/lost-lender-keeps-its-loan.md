@@ -28,6 +28,10 @@ Nothing can mend a home that never runs again. The grantors cannot tell it from 
 
 The grantors get the same messages from a home that is lost as from one that is cut off for an hour: none. Ending the loan for silence is a lease by time, which the system rules out, and it would end a cut-off lender's loan in the middle of its job.
 
+## A second reading
+
+Agreed. Ending the loan when a connection closes needs no clock, but a cut or a restart of the grantors closes it too. Suspending it instead would stop reads while the grantors are away.
+
 ## Test
 
 `test_a_loan_ends_at_the_homes_next_command_if_all_its_lenders_processes_are_lost` in `python/tests/test_processes.py`.

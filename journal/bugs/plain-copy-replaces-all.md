@@ -18,6 +18,10 @@ The copy has no record, and `--replace` of any other folder means "replace what 
 
 Going back to old files on purpose is the same command on the same bytes, and is what the refusal in a fetched folder advises. The device could look for these hashes in the records of its other copies, but that would refuse this way back, and miss a copy on another device. A record inside the folder would travel with `cp -r`, but a holder's copy holds only the share's files, and `cp -r work/*` would still drop it.
 
+## A second reading
+
+Not agreed. `share` has the same twin, and [asks](../../docs/publishing.md#old-copies) before it puts back bytes that a later version replaced. A receiver has those hashes too. Going back on purpose would then need an option on `put`, `run` and Python's deliveries. It was not built.
+
 ## Test
 
 `scripts/known-bugs/writes/plain-copy-replaces-all.py` is expected to fail.

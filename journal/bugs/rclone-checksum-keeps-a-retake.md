@@ -32,6 +32,10 @@ The manual says not to give `--checksum`.
 
 The server cannot see the option, and rclone takes a missing hash for an equal one. Only a true MD5 or SHA-1 would do. It would have to be in the manifest, so every `share` would hash each file a second time, with a hash several times slower than BLAKE3, and versions of earlier releases would still lack it. Release 0.7 kept the old file too: what is new is only that rclone's notice is gone.
 
+## A second reading
+
+It is not impossible, since a true SHA-1 in the manifest would mend new versions. Agreed that this costs more than the bug: every publisher would hash twice, for one option of one program.
+
 ## Test
 
 An expected failure: `scripts/known-bugs/assorted/rclone-checksum-keeps-a-retake.py`.

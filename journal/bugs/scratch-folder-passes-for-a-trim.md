@@ -33,6 +33,10 @@ A folder that was shared whole, loses two of its five files and is shared again 
 
 A scratch folder can no longer become a main one unasked, unless it has one of the share's files: see [the fix for a wrong name](wrong-name-adds-a-new-folder.md).
 
+## A second reading
+
+Agreed. Asking only where the files are mirrored, or only under `--path`, still asks a sole owner about each deletion of a shot's frames.
+
 ## Test
 
 `in_a_jobs_folder_that_adds_none` in `tests/cli/slips_and_twins.rs` has the mended case. `scripts/known-bugs/writes/scratch-folder-passes-for-a-trim.py` now shares its folder whole first, and is expected to fail.

@@ -30,6 +30,10 @@ The plan moved the whole record there. A user may have several such folders, and
 
 Once the folder with the notes is gone, the lead's disk has no trace that the artist's file was ever in it. The same record and share result if a job published that file from another machine, and there deleting it would lose the only copy of work that the lead never saw. `share` keeps the file, names it as one that the folder is behind at, and `--delete-unseen` deletes it.
 
+## A second reading
+
+Not agreed. The lead's disk cannot tell the two histories apart, but the artist's device knows which folder it published from. A version could carry that folder's identity, or `share` could ask the publisher. It was not built.
+
 ## Test
 
 `tests/cli/publishing/locked_records.rs`. `scripts/known-bugs/writes/unshared-record-loses-a-deletion.py` now deletes the whole shot, and is expected to fail.
