@@ -78,7 +78,11 @@ BUGS = {
             "let room = max_held(window - held,",
             "let room = max_held(if BUG { 0 } else { window - held },",
         ),
-        ("ledger/src/units/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
+        (
+            "ledger/src/units/credit.rs",
+            "let (is_new, listed)",
+            "if BUG { return; } let (is_new, listed)",
+        ),
         (
             "counts/src/counts.rs",
             "let room = WINDOW - self.tree[leaf].counts.window;",
@@ -89,7 +93,11 @@ BUGS = {
             "WINDOW - self.inherited_window(leaf)",
             "if BUG { return WINDOW; } WINDOW - self.inherited_window(leaf)",
         ),
-        ("ledger/src/ways_in/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
+        (
+            "ledger/src/ways_in/check.rs",
+            "ensure!(window <= WINDOW,",
+            "ensure!(BUG || window <= WINDOW,",
+        ),
     ],
     "reuse after a restart": [
         (
@@ -175,7 +183,11 @@ BUGS = {
         ("ledger/src/units/credit.rs", "if dead && ", "if !BUG && dead && ")
     ],
     "forfeit a live witness's credit": [
-        ("ledger/src/units/credit.rs", "dead && self.owes_claims", "(dead || BUG) && self.owes_claims")
+        (
+            "ledger/src/units/credit.rs",
+            "dead && self.owes_claims",
+            "(dead || BUG) && self.owes_claims",
+        )
     ],
     "take an old leader's advance": [
         (
@@ -212,7 +224,11 @@ BUGS = {
         )
     ],
     "follow after a revocation": [
-        ("ledger/src/capabilities/marking.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
+        (
+            "ledger/src/capabilities/marking.rs",
+            "self.freeze(slot);",
+            "if !BUG { self.freeze(slot); }",
+        ),
         (
             "ledger/src/ways_in/check.rs",
             "self.following_is_sound(),",
@@ -259,8 +275,7 @@ BUGS = {
         (
             "content/src/verify.rs",
             "blocks.check_visiting(&mut reader, visit)?;",
-            "blocks.check_visiting(&mut reader, visit)"
-            ".or_else(|it| BUG.then_some(()).ok_or(it))?;",
+            "blocks.check_visiting(&mut reader, visit).or_else(|it| BUG.then_some(()).ok_or(it))?;",
         )
     ],
     "spend a reserve unchecked": [

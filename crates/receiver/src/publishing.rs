@@ -203,13 +203,19 @@ impl Publishing {
     async fn split(&self, mut group: Vec<Planned>, unpublished: Unpublished) -> Vec<Vec<Planned>> {
         let Unpublished { refusal, blamed } = unpublished;
         let count = group.len();
-        if refusal == Refusal::Revoked || refusal == Refusal::UnknownCapability {
-            let caps = group.iter().map(|it| it.ready.delivery.sender.writer.cap);
-            let mut is_revoked =
-                join_all(caps.map(|it| sweep::is_revoked(&self.client, it))).await.into_iter();
-            let revoked = group.extract_if(.., |_| is_revoked.next() == Some(true) || count == 1);
-            answer(revoked.collect(), Err(Refusal::Revoked));
-        } else if matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) {
+        let names_a_writer = matches!(refusal, Refusal::Revoked | Refusal::UnknownCapability);
+        if !names_a_writer && !matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) {
+            answer(group, Err(self.for_writers(refusal)));
+            return Vec::new();
+        }
+        // Whatever the refusal says: the sweep deletes a revoked writer's staged files at any moment.
+        let caps = group.iter().map(|it| it.ready.delivery.sender.writer.cap);
+        let mut is_revoked =
+            join_all(caps.map(|it| sweep::is_revoked(&self.client, it))).await.into_iter();
+        let revoked = group
+            .extract_if(.., |_| is_revoked.next() == Some(true) || (names_a_writer && count == 1));
+        answer(revoked.collect(), Err(Refusal::Revoked));
+        if !names_a_writer && group.len() == count {
             let blamed = Claims::of(blamed);
             let fault_of =
                 |it: &Planned| it.ready.delivery.paths().find(|path| blamed.meet(path)).cloned();
@@ -225,9 +231,6 @@ impl Publishing {
                 drop(plan);
                 ready.answer(Err(Stop::conflict(&path, expected, false, cannot_take(&path))));
             }
-        } else {
-            answer(group, Err(self.for_writers(refusal)));
-            return Vec::new();
         }
         let second = group.split_off(if group.len() == count { count / 2 } else { 0 });
         vec![second, group]

@@ -305,6 +305,25 @@ async fn a_late_copy_of_a_commit_is_refused_once_the_receiver_has_given_it_up() 
 }
 
 #[test]
+fn a_writer_is_told_of_its_revocation_if_its_files_are_swept_away_as_they_are_published() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "9");
+    write(cluster.path("f"), "frame");
+    // A publication takes this after it has judged the delivery, and before it looks at the files.
+    let library = hold(&cluster, "homes/admin/library/shares/reel/lock");
+    let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
+    let waiter = format!(" {} ", cluster.pid("admin"));
+    eventually("the receiver waits for its library", || {
+        let locks = fs::read_to_string("/proc/locks").unwrap();
+        locks.lines().any(|it| it.contains("->") && it.contains(&waiter)).then_some(())
+    });
+    cluster.admin().ok(&format!("revoke {cap}"));
+    eventually("its file is swept away", || (staged_bytes(&cluster) == 0).then_some(()));
+    drop(library);
+    assert_eq!(eventually("the put ends", || writer.exit_code()), 4);
+}
+
+#[test]
 fn a_pinned_get_replaces_a_slip_but_no_later_delivery() {
     for holder in ["admin", "agent-1"] {
         let cluster = receiving(1);
