@@ -1,4 +1,4 @@
-//! A connection whose replies cannot leave.
+//! A connection whose replies cannot leave, and a copy that must be slow.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -98,4 +98,18 @@ async fn revoke_while_stuck((cluster, cap, peer): (Cluster, String, RawPeer)) {
     });
     assert_eq!(drain(peer).await, left);
     await_served(&cluster, &cap, left);
+}
+
+/// A slow machine only makes it pass.
+#[test]
+fn a_mirror_copies_no_faster_than_its_operator_allows() {
+    let cluster = Cluster::with(1, 0);
+    cluster.share_unmirrored(&[("plate", 5 * MIB)]);
+    cluster.stop("peer-1");
+    assert!(cluster.device("peer-1").refused(2, "serve --copy-rate 1KB").contains("250KB"));
+    let _mirror = cluster.device("peer-1").start("serve --copy-rate 2MiB");
+    let began = std::time::Instant::now();
+    cluster.admin().ok("mirror add reel --to peer-1");
+    // The first block waits for no turn, and each other for half a second.
+    assert!(began.elapsed().as_millis() > 1_900, "{:?}", began.elapsed());
 }
