@@ -72,6 +72,10 @@ pub struct Tally {
 /// Simulates one seed.
 pub fn run(seed: u64) -> Run {
     let mut world = World::new(seed);
+    // Not in the stories, each of which is of one site.
+    if seed % 17 < 5 {
+        world.net.claim_sites(seed);
+    }
     let failure = process::catching_panics(|| world.play()).err();
     let failure = failure.map(|failure| format!("at {} ms: {failure}", world.now));
     let tally = world.checker.lock().tally.clone();

@@ -69,9 +69,6 @@ impl World {
         let (latency, tick) =
             if near { (0, 1) } else { (dice.pick(&[0, 0, 2, 8]), dice.pick(&[1, 2, 2])) };
         let net = Net::new(dice.clone(), latency, checker.clone());
-        if seed % 17 < 5 {
-            net.claim_sites(seed);
-        }
         let key = || DeviceId(std::array::from_fn(|_| dice.any() as u8));
         let hosts = |kind, count| (0..count).map(|_| net.add_host(kind, key())).collect::<Vec<_>>();
         let size = dice.pick(&[3, 3, 5]);
