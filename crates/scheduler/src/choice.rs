@@ -321,7 +321,9 @@ impl<'a, R> Choice<'a, R> {
             // A long read is the only way to time a path. A ping does for a short one.
             let is_untimed = wanted.is_long && peer.pace.per_mib().is_none();
             let is_known = match is_untimed {
-                true => wanted.bytes > 0 && self.lane(it.peer).is_none_or(|it| it.reads() == 0),
+                true => {
+                    self.bytes_at(home) > 0 && self.lane(it.peer).is_none_or(|it| it.reads() == 0)
+                }
                 false => wanted.is_long || peer.delay.is_fresh(now),
             };
             let cost = price + 2 * if is_untimed { self.delay(it.peer) } else { wait };
@@ -367,8 +369,16 @@ impl<'a, R> Choice<'a, R> {
             false => lane.open_bytes(),
         });
         let unanswered = self.pool.quiet(peer, self.now).1;
-        self.delay(peer).max(unanswered)
-            + self.transfer(peer, ahead + u64::from(self.read.wanted.bytes))
+        self.delay(peer).max(unanswered) + self.transfer(peer, ahead + self.bytes_at(peer))
+    }
+
+    /// A long read of unknown length may bring little. But where that would be slow, it is taken to bring all.
+    fn bytes_at(&self, peer: PeerId) -> u64 {
+        let is_thin = self.pool[peer].pace.per_mib().is_some_and(|it| it > SLOW_MIB);
+        match self.read.wanted.bytes {
+            0 if self.read.wanted.is_long && is_thin => MIB,
+            bytes => bytes.into(),
+        }
     }
 
     fn delay(&self, peer: PeerId) -> Duration {

@@ -134,10 +134,16 @@ impl Peer {
         self.on_round_trip(now - sent_at);
     }
 
+    /// How many leaves share its queue, if it has lately said.
+    pub fn rivals(&self, now: Instant) -> Option<usize> {
+        self.rivals.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, count)| count)
+    }
+
     /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
     pub fn sample_lag(&mut self, took: Duration, is_exact: bool, now: Instant) {
-        // One prompt answer shows that no queue stands there, and that the peer had only stalled.
-        if took < self.round_trip.unwrap_or_default() + PING_AFTER {
+        // A prompt answer shows that the peer had only stalled. In a crowd it may merely have been lucky.
+        let is_prompt = took < self.round_trip.unwrap_or_default() + PING_AFTER;
+        if is_prompt && self.rivals(now) <= Some(1) {
             self.lag = Wait::default();
         } else if is_exact || took < self.lag.at(now) {
             self.lag.sample(took, now);

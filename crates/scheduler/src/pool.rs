@@ -109,7 +109,7 @@ impl<R> Pool<R> {
         Load {
             path,
             lag: peer.lag.at(now).max(pinged_for).saturating_sub(path),
-            rivals: peer.rivals.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, count)| count),
+            rivals: peer.rivals(now),
             is_starved: self.is_starved(now),
         }
     }

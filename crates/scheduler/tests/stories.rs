@@ -62,6 +62,8 @@ struct Reader {
     /// How long requests queue on their way, and how late each tick is.
     delay_ms: u64,
     lateness_ms: u64,
+    /// The scheduler is not told how long replies will be, as at the first read of a file.
+    hides_sizes: bool,
     open: BTreeMap<usize, ReadId>,
     /// When each read began, and its wait or its failure.
     reads: Vec<(u64, Option<Result<u64, Event>>)>,
@@ -87,6 +89,7 @@ impl Reader {
             ms: 0,
             delay_ms: 0,
             lateness_ms: 0,
+            hides_sizes: false,
             open: BTreeMap::new(),
             reads: Vec::new(),
         }
@@ -103,7 +106,7 @@ impl Reader {
             leaf: if bytes == UNFUNDED { CapId([2; 8]) } else { LEAF },
             candidates,
             folder,
-            bytes,
+            bytes: if self.hides_sizes { 0 } else { bytes },
             is_long: bytes == MIB,
             manner,
             deadline,
@@ -613,6 +616,14 @@ fn a_slow_mirror_gets_two_blocks_of_a_download_which_are_repeated_only_with_spar
 }
 
 #[test]
+fn first_reads_of_files_leave_a_mirror_that_trickles() {
+    let mut reader = Reader::new(1, Role::Copy, &[4_000, 8]);
+    (reader.candidates[0].role, reader.hides_sizes) = (Role::OnDemand, true);
+    reader.work_through(12, 1, Manner::Patient, MIB);
+    assert_eq!(reader.requests(), [1, 11]);
+}
+
+#[test]
 fn long_reads_get_three_connections_on_a_wide_link_and_one_on_a_thin_one() {
     for (service_ms, connections, depth_mib) in [(8, 3, 8), (1_500, 1, 2)] {
         let mut reader = Reader::new(1, Role::Copy, &[service_ms]);
@@ -725,7 +736,8 @@ fn news_reviews_no_more_of_thousands_of_reads_than_of_ten() {
         let mut reader = Reader::new(1, Role::Copy, &[1]);
         reader.peers[0].is_frozen = true;
         (0..reads).for_each(|_| reader.read(Manner::Patient, 1_000, 0));
-        (0..100).for_each(|_| reader.step());
+        // Until each has had its turn, and is stranded.
+        (0..500).for_each(|_| reader.step());
         for _ in 0..40 {
             reader.scheduler.on_grantors_seen(reader.now());
             reader.step();

@@ -42,7 +42,7 @@ impl<R: Clone> Scheduler<R> {
         self.promote_passed_over(now);
         // A backlog that is getting on is far from its deadlines.
         let serves = |lane: &Lane| lane.progress_at.is_some_and(|at| now < at + MAX_STALL / 2);
-        self.look_at(self.queues(serves), true, |it, id| {
+        self.look_at(self.queues(serves), true, now, |it, id| {
             it.news_of(id, now).into_iter().for_each(|event| it.tell(id, event, now));
         });
         self.leaves.retain(|_, leaf| leaf.tidy(now));
@@ -77,7 +77,7 @@ impl<R: Clone> Scheduler<R> {
     /// A backlog at a peer that is in order only waits its turn. Reviews would leave no time to work it off.
     pub(super) fn review_all(&mut self, is_tick: bool, now: Instant) {
         let unsound = self.queues(|lane| self.is_sound(lane, now));
-        self.look_at(unsound, is_tick, |it, id| {
+        self.look_at(unsound, is_tick, now, |it, id| {
             // A read in trouble has all its candidates looked at.
             let is_quiet =
                 |read: &Read<R>| read.attempt().is_some() && read.is_in_order(&it.pool, now);
@@ -106,11 +106,12 @@ impl<R: Clone> Scheduler<R> {
     }
 
     /// Calls `look` for the reads that are sent, and for those at the ends of the `queues`. These speak
-    /// for the rest, which follow if most have left, and otherwise only take turns.
+    /// for the rest, which follow if most have found a way out, and otherwise only take turns.
     fn look_at(
         &mut self,
         mut queues: Vec<Queue>,
         is_tick: bool,
+        now: Instant,
         mut look: impl FnMut(&mut Self, ReadId),
     ) {
         let sent = self.sent();
@@ -120,18 +121,34 @@ impl<R: Clone> Scheduler<R> {
         let length = |it: &Self, queue| it.reads_in(queue).map(BTreeSet::len).sum::<usize>();
         let (end, mut have_left) = (ENDS[usize::from(is_tick)], false);
         while !due.is_empty() || !queues.is_empty() {
-            let mut lengths = Vec::from_iter(queues.iter().map(|it| length(self, *it))).into_iter();
-            for reads in queues.iter().flat_map(|it| self.reads_in(*it)) {
-                due.extend(reads.iter().take(end).chain(reads.iter().rev().take(end)));
-            }
+            let ends = |reads: &BTreeSet<ReadId>| {
+                Vec::from_iter(reads.iter().take(end).chain(reads.iter().rev().take(end)).copied())
+            };
+            let before = Vec::from_iter(queues.iter().map(|it| {
+                (length(self, *it), BTreeSet::from_iter(self.reads_in(*it).flat_map(ends)))
+            }));
+            due.extend(before.iter().flat_map(|it| &it.1));
             std::mem::take(&mut due).into_iter().for_each(|id| look(self, id));
-            queues.retain(|it| Some(length(self, *it) + end) <= lengths.next());
+            let goes_on = |(queue, (was, ends)): &(Queue, (usize, BTreeSet<ReadId>))| {
+                length(self, *queue) + end <= *was
+                    && ends.iter().filter(|id| !self.is_stuck(**id, now)).count() >= end
+            };
+            queues = queues.into_iter().zip(before).filter(goes_on).map(|it| it.0).collect();
             have_left |= !queues.is_empty();
         }
         if have_left {
             // Some took the room of those that ended, before their own turn came.
             self.sent().difference(&sent).for_each(|id| look(self, *id));
         }
+    }
+
+    /// To go from one peer in trouble to another is no way out.
+    fn is_stuck(&self, id: ReadId, now: Instant) -> bool {
+        self.reads.get(&id).is_some_and(|read| match read.place {
+            Place::Stranded => true,
+            Place::Queued(peer) => self.pool[peer].standing(now) != Standing::Ready,
+            Place::Judged | Place::Sent(_) => false,
+        })
     }
 
     fn sent(&self) -> BTreeSet<ReadId> {
