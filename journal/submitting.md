@@ -17,7 +17,7 @@ The copy's record has hashes of paths and no times. It can say that a file is as
 
 A stamp covers the inode, the size and both times. The status time alone, which `get --watch` goes by, would miss two folders of frames that swap names, as one `get` can name both frames in one tick. A file that was written in the last 2 s gets no stamp, which is git's rule for a second write in the same tick. FAT, exFAT and FUSE get no trust at all.
 
-On a busy machine, with a development build, one changed file in a copy of 10,000 took 132 ms, of which comparing took 53. `put --replace` took 272 ms with files of only 16 KiB.
+On a busy machine, with a development build, one changed file in a copy of 10,000 took 132 ms, of which comparing took 53. `put --replace` took 272 ms with files of only 16 KiB. A later run beside a whole test suite on the same disk took 451 ms, worst 525, with 66 for comparing, and `put --replace` took 662. Each figure is the median of ten, or of five for comparing.
 
 ## A rename
 
