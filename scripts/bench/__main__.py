@@ -17,6 +17,7 @@ SUITES = {
     "node": "scattered reads, and many jobs on one render node",
     "readers": "what each way to read costs in bytes, units and processor time",
     "first-reads": "a small file at a new peer",
+    "old-node": "a job's start on a node that has listed a million files",
     "commands": "the commands and the library, on small and large inputs",
     "versions": "small versions of a large share",
     "writes": "`put`, beside rsync and the disk",
