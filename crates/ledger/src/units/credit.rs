@@ -64,6 +64,8 @@ impl Ledger {
             if let Some(paths) = self.shares.appointment(share, record.device)
                 && !paths.covers(&SharePath::root())
                 && !self.replays_format3()
+                // It also serves paths that it has no copy of.
+                && (self.replays_format8() || !self.serves_on_demand(run, share))
             {
                 self.claims.paths.insert((share, epoch, run), paths.clone());
             }

@@ -122,6 +122,20 @@ fn a_run_gets_advances_only_of_leaves_whose_paths_it_mirrors() {
 }
 
 #[test]
+fn a_run_that_also_serves_on_demand_gets_advances_beyond_its_copy_and_must_claim_them() {
+    let mut world = World::new();
+    world.appoint("p0", &["a"]);
+    world.ok("owner", crate::on_demand::appoint("p0", countdown_model::Scope::everything()));
+    let cap = world.grant_paths(&["b"]);
+    let mut peer = world.warm_up("p0", cap);
+    assert_eq!(world.ask_for(&mut peer, cap, 5), 5);
+    world.elect();
+    assert_eq!(world.units(cap), [952, 48, 0, 0]);
+    world.claim(&mut peer, cap);
+    assert_eq!(world.units(cap), [995, 5, 0, 0]);
+}
+
+#[test]
 fn the_present_key_books_no_claim_for_other_paths() {
     let (mut world, caps, [mut honest, mut liar, _]) = mirrored();
     let epoch = world.leader.epoch();
