@@ -16,7 +16,7 @@ Not traced. The lead is that one slow miss keeps a job's folders to one home, an
 
 ## Fix
 
-None has been tried.
+None has been tried. Other work has made it rarer, and which was not traced. Seeds 1 to 4 now have 0.01, 0.05, 0.37 and 0.02% of their reads late, against a limit of 0.1%. Seed 1 had 3.9%. So the test plays all four.
 
 ## Test
 

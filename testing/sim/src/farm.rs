@@ -333,9 +333,11 @@ fn cold_mirrors_carry_a_load_that_warm_ones_do() {
 #[test]
 #[should_panic = "a cold start is late"]
 fn fast_jobs_are_in_time_from_their_first_read() {
-    let mut farm = Farm::start_with(12, TRANSCODER, 1);
-    GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 12)));
-    farm.pass(3_000);
-    let late = farm.late_pct(0..2_000);
-    assert!(late < 0.1, "a cold start is late: {late}%");
+    let late = [1, 2, 3, 4].map(|seed| {
+        let mut farm = Farm::start_with(12, TRANSCODER, seed);
+        GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 12)));
+        farm.pass(3_000);
+        farm.late_pct(0..2_000)
+    });
+    assert!(late.iter().all(|it| *it < 0.1), "a cold start is late: {late:?}%");
 }

@@ -187,6 +187,8 @@ fn a_stranger_neither_spends_nor_parks_the_holders_units() {
 #[test]
 fn a_parked_line_whose_push_is_lost_asks_again() {
     let mut world = nearby(2, 5);
+    // The answer to a heartbeat would show the loss too, and a distant run sends none.
+    world.peers[1].budget.set_deserted(true);
     (0..5).for_each(|_| world.read(0));
     world.peers[0].deaf = true;
     world.pass(5 * MS);
