@@ -53,3 +53,34 @@ These were measured only together.
 | A home with a tight count can take half of the credit as spare units | 4.5% of reads on on-demand mirrors waited for a commit | It takes only what is beyond 24, as a hopping leaf does |
 
 All of a small count as credit was rejected on paper. The last burst of an exact count would not wait, but one power cut could take the whole count.
+
+## Figures
+
+Old is 94fd577d with the new lab. New also has the other work of this release up to a2c3d6e9. They ran in turn on 32 idle cores, with 2 ms added to each sync, which then took 2.9. Waits are p99s in ms, one for each run.
+
+| | Old | New | Plain | Target |
+|---|---|---|---|---|
+| `short-jobs`: reads after the first burst | 30, 34, 39 | 5.8, 4.1, 4.4 | 2.0, 1.7, 2.1 | Twice plain. **Missed:** 3.0, 2.4, 2.1 |
+| Its first read, from the call to `delegate` | 82, 76, 84 | 19, 14, 15 | | 10. **Missed** |
+| Of that, after the delegation | 74, 68, 78 | 8.7, 6.4, 6.7 | | |
+| Its reads that waited for the log | 53% | 0.00% | | |
+| With syncs of 20 ms: after the delegation | 88 | 9.0, 7.8, 8.5 | | Met, but later reads had 25, probably those that fell due during the delegation |
+| With a confirmation: from the call | | 22 | | |
+| `light-readers`: all reads | 8.7 | 2.9 | 1.1, in an earlier run | |
+| `short-jobs-on-mirrors`: after the first burst | 8.7, 9.0, 8.7 | 8.1, 7.6, 7.6 | 1.6, 1.5, 1.7 | **Missed.** See below |
+| `peak` | 4.1, 4.2, 4.7 | 6.4, 6.8, 4.1 | 3.8, 4.0, 4.4 | 1.2 times. **Missed twice** |
+| `faults/leader-and-peer`: late | 0 | 0.06% | | 0.1% |
+
+The two bad runs of `peak` are not traced. Under 0.05% of their reads waited for the log. The sandbox waited four times as long for its host's processors in those two rounds as in the third. An earlier run, with no other work of this release, had 4.6 against 3.9.
+
+On on-demand mirrors 3.7% of reads still waited for the log, so the last wrong guess above explained little. Those mirrors also keep partial copies, and a run was enrolled only for the paths of its copy. It is now enrolled for the whole share, as a mirror with no copy always was. **That was tested, and not timed.**
+
+## What stands in the way
+
+The slowest 1% of `short-jobs` spent 5.2 ms on the delegation, 2.0 on routes, 1.1 on units and 1.1 on all else.
+
+- **A delegation takes two syncs.** At 1,000 commands a second the disk is always syncing, so an entry waits for one sync to end and then for its own. Two are 5.8 ms, and the seven round trips of the first table about 3.2 more. So 10 ms at p99 needs syncs that overlap. The log's format rules those out: it tells damage from a torn write by there being only one frame in flight. No second design was built.
+- **Every burst of a tight count asks the leader.** That costs 0.6 ms at the median and 1.8 at p99, which is a plain server's whole p99. Spare units would hide it, but a count of 50 has none to leave at the wrong peer.
+- **The cold start at full size is untouched** but for one question less for each pair of a mirror and its source. Its capabilities are made in bulk, and its first refills still go through the log.
+
+Commands beyond the 18th in flight are now spaced out, where they waited for a slot. With syncs of 20 ms the p99 of all reads was 43 ms before that, in one run, and 39 in three after.

@@ -22,6 +22,19 @@ The sleep was there for rsync, which compares whole seconds. The record of opene
 
 ## What it costs
 
-- The first job after an upgrade folds the old logs: 0.8 s for a million records in a debug build.
+- The first job after an upgrade folds the old logs: 0.6 s for a million records.
 - A mount that ends waits up to 3 s for a merge that it has begun.
 - A table that does not answer within half a second counts as unknown. A name that needs it is dated as a change, which can only cause a needless rebuild. Before, a mount had everything in memory.
+
+## Figures
+
+`python3 scripts/bench old-node BINARY` on 32 idle cores, once for each build. Each is the median and the worst of nine jobs, in ms from `run` to the first byte. The target is 30.
+
+| | 94fd577d | Now |
+|---|---|---|
+| A new node | 26; 30 | 29; 31 |
+| The first job on a million old records | 839 | 610 |
+| Later jobs | 888; 1,047 | 31; 33 |
+| Beside 32 others | Not reached in 40 s | 28; 31 |
+
+The past and the neighbours no longer count. What the remaining 28 ms consist of was not traced.

@@ -26,4 +26,4 @@ A tool that also asks for the capability's status before its first read, as `run
 
 ## Figures
 
-`scripts/sites/run.py BINARY first_read` times `cat` of a small file at 150 ms, from the start of its process to its end. With the signed answer alone, a debug build on a busy machine took 4.4 round trips for the node's first job, and 2.53 for the slowest of five later ones. So the mirror now asks for a unit beside the routes.
+`scripts/sites/run.py BINARY first_read` times `cat` of a small file at 150 ms, from the start of its process to its end. With the signed answer alone, a debug build on a busy machine took 4.4 round trips for the node's first job, and 2.53 for the slowest of five later ones. So the mirror now asks for a unit beside the routes. With that, a release build on idle cores took **1.27** for the slowest of five. The node's first job took 9.2 in that run, which was not traced. It starts just after the mirror is appointed.
