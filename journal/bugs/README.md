@@ -16,7 +16,6 @@ Those are model-labelled.
 
 - [`revoke --path` of a deleted link spares a following grant of its last target](deleted-links-target-is-spared.md)
 - [A removal that failed can undo another device's later addition](late-removal-undoes-anothers-addition.md)
-- [A reader that has listed some frames calls a folder among them absent](listed-stray-folder-seems-absent.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
@@ -33,7 +32,6 @@ Those are model-labelled.
 
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
 - [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
-- [A home from a snapshot answers for excludes that it never saw](snapshot-answers-for-a-later-exclude.md)
 
 ### Publishing and excludes
 
@@ -47,7 +45,6 @@ Those are model-labelled.
 - [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
 - [A scratch folder's emptying can pass for deletions](scratch-folder-passes-for-a-trim.md)
 - [Under a locked top folder, the deletion of another user's file is not published](unshared-record-loses-a-deletion.md)
-- [A large new folder is added to a share by a slip of `--name`](wrong-name-adds-a-new-folder.md)
 
 ### Watching, and finished files
 
@@ -79,6 +76,7 @@ Those are model-labelled.
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
 - [A crash lost the last second of the read log](crash-loses-read-log.md)
+- [`show` lags behind the fetches at a source with many mirrors](many-mirrors-fetches-lag.md)
 
 ### The client, and its choice of a peer
 
@@ -94,6 +92,7 @@ Those are model-labelled.
 
 ### The mount, and `run`
 
+- [A bound file of a following mount goes stale](bound-file-goes-stale.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
 - [A job that changes to another user cannot write its output](job-of-another-user-cannot-write.md)
@@ -105,7 +104,6 @@ Those are model-labelled.
 
 - [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
-- [A long stall of a gateway's home can use up a count](long-stall-uses-up-a-count.md)
 - [rclone is refused a large file that has changed, unless it uses one stream](rclone-cannot-split-a-changed-file.md)
 - [`rclone sync --checksum` keeps an old frame, and says nothing](rclone-checksum-keeps-a-retake.md)
 - [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
@@ -115,13 +113,16 @@ Those are model-labelled.
 - [DuckDB's threads mix their reads of a file in an archive](duckdb-mixes-reads-in-an-archive.md)
 - [The call of fsspec's `generic` that imports `countdown` takes a refusal for absence](first-generic-call-hides-a-refusal.md)
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
+- [Forked workers each pay for the same block](forked-workers-use-up-passes.md)
 - [A Python lender's loan stays live if its home is lost](lost-lender-keeps-its-loan.md)
+- [A delivery does not see a program or a native pool that is between two files](unknown-worker-is-delivered-half.md)
 
 ### Writes
 
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
+- [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
+- [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
-- [A trim misses frames that the receiver's folder lacks](trim-misses-a-receiver-that-is-behind.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 
 ### Teams and links
@@ -193,6 +194,7 @@ Those are model-labelled.
 - [The pinned grants of an owner that ended with a leaver stayed](leavers-owner-leaves-pinned-grants.md)
 - [Delegations under a share that its publisher has left fill its quota](left-share-still-fills-a-quota.md)
 - [`Client::grant` grants files that no peer holds](library-grants-lost-files.md)
+- [A reader that has listed some frames calls a folder among them absent](listed-stray-folder-seems-absent.md)
 - [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
 - [A manager's removal is judged by an incomplete list](managers-removal-is-misjudged.md)
 - [A manager's wait ends while units are out](managers-wait-is-untrue.md)
@@ -439,6 +441,7 @@ Those are model-labelled.
 - [A second restore of one backup publishes a file that was withdrawn after it](second-restore-brings-back-a-withdrawn-file.md)
 - [Restoring the right backup after one that was too old lost a share's earlier versions](second-restore-loses-versions.md)
 - [After a restore, `share` advises deleting a mirror's only copy of later work](share-advises-deleting-later-work.md)
+- [A home from a snapshot answers for excludes that it never saw](snapshot-answers-for-a-later-exclude.md)
 - [`unshare` says that it freed a copy in a store of another group](unshare-counts-a-copy-that-stays.md)
 - [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
 - [After a restore, `grant --writes` succeeded before any `share`](writes-granted-before-the-first-share.md)
@@ -517,6 +520,7 @@ Those are model-labelled.
 - [One equal frame deletes the last task's frames](held-frame-deletes-the-last-task.md)
 - [A slate in the next task deletes the last task's frames](held-frames-pass-for-renames.md)
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
+- [A holder's `get` of an earlier version brought deleted files back into the share](holders-get-republishes-deleted-files.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [What a job had added under release 0.4 was dropped after the upgrade](job-before-upgrade-dropped.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
@@ -613,6 +617,7 @@ Those are model-labelled.
 - [A withdrawn file returns with another mode or name, or from its owner's copy](withdrawn-file-returns-in-disguise.md)
 - [A withheld change stops every other owner](withheld-change-stops-other-owners.md)
 - [A job's folder that was used again could not redo another job's shot](worker-cannot-retake-a-shot.md)
+- [A large new folder is added to a share by a slip of `--name`](wrong-name-adds-a-new-folder.md)
 
 ### Watching, and finished files
 
@@ -692,6 +697,7 @@ Those are model-labelled.
 - [A missed version was not tried again](missed-version-not-retried.md)
 - [A mirror's home could not be moved, and `prune` then emptied it](moved-home-loses-copy.md)
 - [A tree that was moved away was not made again](moved-tree-not-made-again.md)
+- [A delivered file is refused for a moment when another owner publishes](named-file-is-away-for-a-moment.md)
 - [After a restart, a new version waited for the checks of all other shares](new-version-waits-for-checks.md)
 - [A running mirror was said not to be serving](o13-running-mirror-not-serving.md)
 - [A mirror's file that was only away was called replaced](o22-away-called-replaced.md)
@@ -1041,6 +1047,7 @@ Those are model-labelled.
 - [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 - [A home that hangs stops a mount's reads, and keeps revoked bytes readable](stalled-home-keeps-revoked-bytes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
+- [A mount that is on the PATH cannot be unmounted in an outage](tools-on-the-path-stop-unmount.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
 - [Two mounts took one folder](two-mounts-take-one-folder.md)
 - [A run that got two signals ended with either's exit code](two-signals-give-either-exit-code.md)
@@ -1063,6 +1070,7 @@ Those are model-labelled.
 - [Whoever saw a gateway's URL could spend its capability](gateway-url-lets-others-in.md)
 - [lftp's `get -c` joined two versions](lftp-joins-versions.md)
 - [A playlist of over 256 files lost the ranges of a changed file](long-playlist-loses-ranges.md)
+- [A long stall of a gateway's home can use up a count](long-stall-uses-up-a-count.md)
 - [The gateway refused a range that named its version](named-version-range-refused.md)
 - [Paused replies took memory that the cache did not count](paused-replies-pass-the-cache.md)
 - [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
@@ -1080,6 +1088,7 @@ Those are model-labelled.
 - [An unclosed pyarrow stream was delivered if a call or a return dropped it](arrow-stream-dropped-in-a-call-is-delivered.md)
 - [A block delivers the files of an inner transaction that failed](block-delivers-a-failed-inner-transaction.md)
 - [A new fsspec let one open file join two versions](blockcache-joins-versions.md)
+- [A pool that was still at work had half of its files delivered](busy-pool-is-delivered-half.md)
 - [A refused read left zeros in fsspec's block caches](cache-gives-zeros.md)
 - [A compressed file under `simplecache` was never delivered](cached-compressed-write-is-dropped.md)
 - [Under a caching layer, Python's `get` made an untrue copy](cached-get-is-untrue.md)
@@ -1122,6 +1131,7 @@ Those are model-labelled.
 - [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
 - [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
+- [Open files under several capabilities use up Python's descriptors](open-python-files-use-up-descriptors.md)
 - [A transaction that another thread has replaced delivers what it rolls back](overtaken-rollback-delivers.md)
 - [A transaction on an object of its own cancels a write by URL](own-object-cancels-anothers-write.md)
 - [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
@@ -1219,6 +1229,7 @@ Those are model-labelled.
 - [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
 - [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
 - [A put in a fetched folder left out its user's own files](put-leaves-out-the-users-work.md)
+- [`put --replace` from a fetched folder replaced a colleague's new file](put-replace-takes-a-new-name.md)
 - [`put --replace` undid a colleague's edit](put-replace-undoes-a-colleague.md)
 - [`put` respells a name that has a combining accent](put-respells-a-name.md)
 - [Put wait checks every version](put-wait-checks-every-version.md)
@@ -1247,9 +1258,12 @@ Those are model-labelled.
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
+- [A revoked writer is told to use another name](swept-delivery-is-called-bad-input.md)
 - [A late `put` replaced a take that its owner had put back with its exact time](take-put-back-is-still-the-writers.md)
 - [A trim left frames, and exited with 0](trim-leaves-frames-in-silence.md)
+- [A trim misses frames that the receiver's folder lacks](trim-misses-a-receiver-that-is-behind.md)
 - [An upgrade from an unreleased build cuts the receiver's log short](upgrade-cuts-the-receivers-log.md)
+- [`share` called a delivered file lost while it waited for its name](waiting-file-is-called-lost.md)
 - [A delivery to the folder's path on disk made that path again inside the share](write-took-a-disk-path.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
 - [A writer replaced a take that the owner had gone back to](writer-replaced-a-restored-file.md)
