@@ -116,9 +116,9 @@ def measure(name: str, args: argparse.Namespace, work: Path) -> bool:
         jobs = group(period, "render")
         holds &= in_time(jobs) / seconds >= min(times, 1) * case.peak / 2
         phases.append(f"{in_time(jobs) / seconds / 1000:.1f}/{jobs['reads'] / seconds / 1000:.1f}")
-    seconds = (round(in_time(group(it, "render")) / 1000) for it in report["seconds"][LEAD_S:])
+    each = (round(in_time(group(it, "render")) / 1000) for it in report["seconds"][LEAD_S:])
     calm = [group(it, "calm")["wait_ms"]["p99"] or float("inf") for it in report["phases"]]
-    print(f"{name}: in time/offered", *phases, "\n  each second", *seconds)
+    print(f"{name}: in time/offered", *phases, "\n  each second", *each)
     print("  calm jobs' p99", *(f"{it:.0f}" for it in calm), end="; ")
     print(f"generator {report['generator_late_ms']['p99']:.0f} ms late", flush=True)
     return holds
@@ -143,7 +143,7 @@ def main() -> int:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=24g", "none", work], check=True)
         try:
-            build = ["gcc", "-O1", "-shared", "-fPIC", "-o", f"{work}/cost.so", source, "-ldl"]
+            build = ["gcc", "-O1", "-shared", "-fPIC", "-o", f"{work}/cost.so", str(source), "-ldl"]
             subprocess.run(build, check=True)
             os.sched_setaffinity(0, READERS)
             held = [measure(name, args, Path(work)) for name in args.cases or CASES]
