@@ -103,5 +103,5 @@ A holder with many connections still gets a turn for each, and nothing was done 
 
 ## Size: missed
 
-The scheduler grew by about 270 lines, of which 65 are the peer's half. The count of replies in a round trip and `Flow` went, and one duration came.
+The scheduler grew by 282 lines, of which 59 are the peer's half. The count of replies in a round trip and `Flow` went, and one duration came.
 The rule for starved readers and `promote_passed_over` were to go too. Each has a story of a user's reads that were refused, and the new rule does not make it needless.
