@@ -13,35 +13,23 @@ use countdown_content::{FileEntry, OBJECTS};
 use countdown_host::deep::{self, at};
 use countdown_host::durable;
 use countdown_model::Hash;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
+
+use crate::unsynced::Backlog;
 
 /// The name under which a file is made, before it is renamed into its place.
 pub(crate) const DRAFT: &str = ".countdown-draft";
 const COPY_BYTES: u64 = 1 << 20;
 /// Copies are synced one by one, and a disk joins the syncs of this many threads.
 const COPIES_AT_ONCE: usize = 32;
-/// As for a download. Whoever else syncs on that disk, such as a grantor, waits behind all of these.
-const MAX_UNSYNCED_BYTES: u64 = 8 << 20;
 
 /// A file that should be made, and the one that has its bytes.
 pub(crate) struct Wanted {
     pub source: PathBuf,
     pub place: PathBuf,
     pub entry: FileEntry,
-}
-
-/// The bytes that the threads of one copy may still write before they sync.
-struct Budget {
-    free: Mutex<u64>,
-    freed: Condvar,
-}
-
-/// What one thread has written to a file since it last synced it.
-struct Unsynced<'a> {
-    budget: &'a Budget,
-    bytes: u64,
 }
 
 /// Makes each file from the first of its sources whose copy hashes rightly, and returns the entries of
@@ -51,18 +39,18 @@ pub(crate) fn copy_all(
     files: &[Vec<Wanted>],
     after_step: &(dyn Fn(u64) -> ControlFlow<()> + Sync),
 ) -> Vec<FileEntry> {
-    let budget = &Budget { free: Mutex::new(MAX_UNSYNCED_BYTES), freed: Condvar::new() };
+    let backlog = Backlog::default();
     let goes_on = |bytes| match after_step(bytes) {
         ControlFlow::Continue(()) => Ok(()),
         ControlFlow::Break(()) => Err(io::Error::from(ErrorKind::Interrupted)),
     };
     let make = |file: &Wanted, draft: &Path| {
-        let mut unsynced = Unsynced { budget, bytes: 0 };
+        goes_on(1)?;
+        let mut unsynced = backlog.join();
         let mut copy = copy(file, draft, |to, bytes| {
             goes_on(bytes).and_then(|()| unsynced.make_room(to, bytes))
         })?;
-        copy.sync_all()?;
-        drop(unsynced);
+        unsynced.sync(|| copy.sync_all())?;
         // The sync has succeeded, so the page cache has what the disk has.
         copy.rewind()?;
         let is_sound = hash_from_here(&copy, after_step)? == file.entry.hash;
@@ -88,29 +76,6 @@ pub(crate) fn copy_all(
 fn ends_all_copies(error: &io::Error) -> bool {
     use ErrorKind::{Interrupted, QuotaExceeded, StorageFull};
     matches!(error.kind(), Interrupted | QuotaExceeded | StorageFull)
-}
-
-impl Unsynced<'_> {
-    /// Returns once `bytes` more may be written to `file`. It never waits while it holds any.
-    fn make_room(&mut self, file: &File, bytes: u64) -> io::Result<()> {
-        let mut free = self.budget.free.lock();
-        if self.bytes > 0 && *free < bytes {
-            MutexGuard::unlocked(&mut free, || file.sync_data())?;
-            *free += std::mem::take(&mut self.bytes);
-            self.budget.freed.notify_all();
-        }
-        self.budget.freed.wait_while(&mut free, |free| *free < bytes);
-        *free -= bytes;
-        self.bytes += bytes;
-        Ok(())
-    }
-}
-
-impl Drop for Unsynced<'_> {
-    fn drop(&mut self) {
-        *self.budget.free.lock() += self.bytes;
-        self.budget.freed.notify_all();
-    }
 }
 
 /// Gives each of some threads a part of `files`, and the name of a draft in `folder`.
@@ -139,6 +104,7 @@ pub(crate) fn copy_if_sound(
 ) -> io::Result<bool> {
     let Wanted { place, entry, .. } = file;
     remove(draft)?;
+    progress(1);
     let count = |_: &File, bytes| {
         progress(bytes);
         Ok(())
@@ -217,7 +183,7 @@ pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
 }
 
 /// Where the file system can, the copy shares its blocks with the source. `before_write` is given
-/// the copy and the length of each piece, and last 1 for the file itself.
+/// the copy and the length of each piece.
 fn copy(
     Wanted { source, entry, .. }: &Wanted,
     to: &Path,
@@ -236,7 +202,6 @@ fn copy(
             write_sparsely(&to, &bytes, offset)?;
         }
     }
-    before_write(&to, 1)?;
     set_attributes(&to, entry.attributes).map(|()| to)
 }
 
@@ -291,8 +256,8 @@ mod tests {
     fn only_a_source_with_the_right_bytes_gets_its_copy_named() {
         let folder = tempfile::tempdir().unwrap();
         let at = |name: &str| folder.path().join(name);
-        // Together they are over the budget, and so is the first alone.
-        let sizes = [MAX_UNSYNCED_BYTES + 5, 3 * COPY_BYTES, 3 * COPY_BYTES + 1, 0, 7];
+        // Together they are over the limit, and so is the first alone.
+        let sizes = [8 * COPY_BYTES + 5, 3 * COPY_BYTES, 3 * COPY_BYTES + 1, 0, 7];
         let files = sizes.map(|size| {
             let bytes = vec![1; size as usize];
             fs::write(at(&format!("good-{size}")), &bytes).unwrap();

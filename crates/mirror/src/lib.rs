@@ -41,6 +41,7 @@ mod turns;
 mod twice;
 mod unasked;
 mod unheld;
+mod unsynced;
 mod upkeep;
 mod wait;
 mod withdrawn;
