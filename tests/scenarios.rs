@@ -220,8 +220,8 @@ fn agents_and_servers_get_processes_and_cores_of_their_own() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("in 4 lab processes"), "{output:?}");
 
     fs::write(&scenario, text.replace("own_cores = 1", "own_cores = 5000")).unwrap();
-    let output = bench.lab("run", &scenario).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("leaves no core"), "{output:?}");
+    let report = bench.sound_report(&bench.lab("run", &scenario).output().unwrap());
+    assert!(report["gaps"].to_string().contains("own_cores was not imposed"), "{report}");
 }
 
 #[test]

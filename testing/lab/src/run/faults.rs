@@ -336,30 +336,33 @@ impl Part {
 
     /// Returns the fault's place in the record.
     fn note_applied(&self, kind: &FaultKind, targets: Vec<Node>, applying: Micros) -> usize {
-        let (applying, applied) =
-            (applying.saturating_sub(self.slack()), self.now() + self.slack());
+        let slack = self.slack(kind, &targets);
+        let (applying, applied) = (applying.saturating_sub(slack), self.now() + slack);
         let (kind, faults) = (kind.clone(), &mut self.record.lock().faults);
         faults.push(Fault { kind, targets, applying, applied, healing: NEVER, healed: NEVER });
         faults.len() - 1
     }
 
     fn note_healing(&self, entry: Option<usize>) {
-        let now = self.now().saturating_sub(self.slack());
-        self.amend(entry, |fault| fault.healing = now.max(fault.applied));
+        let now = self.now();
+        self.amend(entry, |it, slack| it.healing = now.saturating_sub(slack).max(it.applied));
     }
 
     fn note_healed(&self, entry: Option<usize>) {
-        let now = self.now() + self.slack();
-        self.amend(entry, |fault| fault.healed = now.max(fault.healing));
+        let now = self.now();
+        self.amend(entry, |it, slack| it.healed = (now + slack).max(it.healing));
     }
 
-    /// Does nothing once the record has been handed over.
-    fn amend(&self, entry: Option<usize>, change: impl FnOnce(&mut Fault)) {
+    /// `change` is also given the fault's slack. Does nothing once the record has been handed over.
+    fn amend(&self, entry: Option<usize>, change: impl FnOnce(&mut Fault, Micros)) {
         let faults = &mut self.record.lock().faults;
-        entry.and_then(|entry| faults.get_mut(entry)).map(change);
+        if let Some(fault) = entry.and_then(|entry| faults.get_mut(entry)) {
+            let slack = self.slack(&fault.kind, &fault.targets);
+            change(fault, slack);
+        }
     }
 
-    fn slack(&self) -> Micros {
-        if self.layout.is_one_part() { 0 } else { BETWEEN_PARTS }
+    fn slack(&self, kind: &FaultKind, targets: &[Node]) -> Micros {
+        if self.layout.is_imposed_by_one_part(kind, targets) { 0 } else { BETWEEN_PARTS }
     }
 }

@@ -173,6 +173,20 @@ impl Layout {
         self.parts.iter().flatten().filter(|crew| **crew != Crew::Hostile).count() == 1
     }
 
+    /// Whether one part imposes all of a fault that it records: it strikes only that part's processes,
+    /// and no link that an agent may use.
+    pub fn is_imposed_by_one_part(&self, kind: &FaultKind, targets: &[Node]) -> bool {
+        let common = self.parts.iter().flatten().filter(|crew| **crew == Crew::Common).count();
+        let is_process =
+            |it: &Node| matches!(self.places[self.number(*it)].duty, Duty::Grantor | Duty::Process);
+        let spares_agents = match kind {
+            FaultKind::Cut { from: None, .. } => false,
+            FaultKind::Cut { from: Some(others), .. } => others.iter().all(is_process),
+            _ => true,
+        };
+        self.is_one_part() || (common == 1 && spares_agents && targets.iter().all(is_process))
+    }
+
     /// The scenario's network, with no fault in force.
     pub fn fabric(&self, plan: &Plan) -> Fabric {
         let sites = plan.scenario.sites.iter().map(|site| Site {
@@ -255,6 +269,7 @@ impl Layout {
                 (self.places[self.device(agent.device)].part, crew_of(plan, index));
             if crew != Crew::Common {
                 let processes = plan.agent_group(index).processes.map_or(1, NonZero::get);
+                let processes = processes.div_ceil(self.parts.len() as u32);
                 let turn = *placed.entry((crew, agent.device)).or_insert_with(|| {
                     let dealt = dealt.entry((part.host, crew)).or_insert(0);
                     std::mem::replace(dealt, *dealt + 1) % processes

@@ -258,7 +258,7 @@ pub async fn run_part(args: PartArgs) -> Result<()> {
     let hosts = args.block.map_or(Hosts::Many(args.hosts), |block| Hosts::One(Block(block)));
     let (layout, cast) =
         (Layout::new(&plan, &hosts)?, Cast::new(plan.scenario.seed, args.folders)?);
-    let seats = Seats::new(&plan, args.cores)?;
+    let seats = Seats::new(&plan, args.cores);
     part::play(
         plan,
         (layout, seats),
@@ -459,7 +459,7 @@ impl Machine<'_> {
 
     fn launch(&self, number: usize, crews: &[Crew]) -> Result<Launch> {
         let all = matches!(self.hosts, Hosts::One(_)).then(Cores::allowed).transpose()?;
-        let (seats, crew) = (Seats::new(self.plan, all.clone())?, crews[number]);
+        let (seats, crew) = (Seats::new(self.plan, all.clone()), crews[number]);
         let (cores, own) = (seats.of_crew(crew), seats.own(crew));
         let available = std::thread::available_parallelism()?.get();
         let count = cores.as_ref().map_or(available, |cores| cores.count().min(available));

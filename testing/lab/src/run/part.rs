@@ -273,6 +273,10 @@ impl Part {
             Ok(Clock::starting_at(line.context("the run was called off")?.parse()?))
         };
         self.fit_disks();
+        if self.seats.are_too_few {
+            let gap = "own_cores was not imposed: it would leave no core for the lab";
+            self.record.lock().gaps.push(gap.into());
+        }
         if rejoin {
             self.rejoin().await?
         } else {

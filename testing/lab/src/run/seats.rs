@@ -4,7 +4,6 @@
 
 use std::num::NonZero;
 
-use anyhow::{Context, Result};
 use countdown_check::Plan;
 use countdown_check::plan::DeviceIndex;
 
@@ -19,23 +18,28 @@ pub struct Seats {
     devices: Vec<Option<Cores>>,
     agents: Vec<Option<Cores>>,
     rest: Option<Cores>,
+    pub are_too_few: bool,
 }
 
 impl Seats {
     /// `all` are the cores of a run on one machine. On many, every machine has its own already.
-    pub fn new(plan: &Plan, all: Option<Cores>) -> Result<Self> {
-        let Some(mut rest) = all else { return Ok(Self::default()) };
+    /// If there are too few, nothing is confined.
+    pub fn new(plan: &Plan, all: Option<Cores>) -> Self {
+        let Some(mut rest) = all else { return Self::default() };
+        let (scenario, mut are_too_few) = (&plan.scenario, false);
         let mut take = |count: Option<NonZero<u32>>| {
-            let taken = count.map(|count| rest.split_off(count.get() as usize));
-            taken.map(|it| it.context("own_cores leaves no core for the lab")).transpose()
+            let taken = rest.split_off(count?.get() as usize);
+            are_too_few |= taken.is_none();
+            taken
         };
-        let scenario = &plan.scenario;
-        Ok(Self {
-            grantors: take(scenario.grantors.own_cores)?,
-            devices: scenario.devices.iter().map(|it| take(it.own_cores)).collect::<Result<_>>()?,
-            agents: scenario.agents.iter().map(|it| take(it.own_cores)).collect::<Result<_>>()?,
+        let seats = Self {
+            grantors: take(scenario.grantors.own_cores),
+            devices: scenario.devices.iter().map(|it| take(it.own_cores)).collect(),
+            agents: scenario.agents.iter().map(|it| take(it.own_cores)).collect(),
             rest: Some(rest),
-        })
+            are_too_few,
+        };
+        if are_too_few { Self { are_too_few, ..Self::default() } } else { seats }
     }
 
     pub fn of_device(&self, plan: &Plan, device: DeviceIndex) -> Option<Cores> {
