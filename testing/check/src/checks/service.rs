@@ -154,6 +154,12 @@ impl Run<'_> {
         if late > LATENESS_MS {
             doubts.push(format!("the load generator ran {late:.1} ms late at p99"));
         }
+        // The lateness of such agents is not counted above.
+        if self.plan.scenario.agents.iter().any(|group| group.own_cores.is_some())
+            && self.parts.iter().any(|part| part.strains.is_starved())
+        {
+            doubts.push("the host starved the cores that the agents were to have".into());
+        }
         let control =
             self.totals.waits(|wait| matches!(wait, Wait::ControlSmall | Wait::ControlLarge));
         if control.misses() * 100 > control.count() {
