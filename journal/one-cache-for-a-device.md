@@ -58,7 +58,19 @@ A block that was read to the end and is on the disk leaves the memory at once. I
 
 ## Figures
 
-32 jobs that hash the same 240 MiB, three runs on 32 idle cores: 1.35 to 1.42 s, 1.05 times the bytes on the wire, and 761 to 778 MiB between them.
+`scripts/bench node`, three runs each in turn, on 12 cores of a busy machine. The cache is empty at each start.
+
+| | Release 0.7 | Now |
+|---|---|---|
+| 32 jobs hash the same 240 MiB: times those bytes on the wire | 32.1 | 1.05 |
+| Their private memory, MiB | 7,828 | 769 (748 to 777) |
+| Seconds | 5.66 (4.63 to 5.89) | 3.66 (3.62 to 3.94) |
+| One job streams 2 GiB: seconds | 3.67 (3.11 to 4.22) | 3.63 (3.56 to 4.41) |
+| Its memory, MiB | 264 | 27 |
+
+On 32 idle cores the 32 jobs took 1.35 to 1.42 s. Each mount still has its own pages in the kernel's cache, which the kernel can drop.
+
+The price is that a stream which nobody reads again is written to the disk once. To encrypt and sum it takes 4% of the mount's processor time, besides the kernel's write.
 
 ## What is left
 

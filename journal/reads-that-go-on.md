@@ -27,16 +27,16 @@ This took three tries, as kernels differ. Figures are bytes sent for each wanted
 | Four reads in a row | | 3.1 |
 | Four reads, where a piece of exactly 128 KiB counts a third | 2.1 | |
 
-The last row was before a fix for reads that overlap in time, which were counted twice.
-
 We first assumed that every read comes in pieces of 128 KiB. A trace showed that Linux 7.3 sends up to 1 MiB at once, and then reads two more MiB ahead of it. We then counted reads in place of bytes, and the other machine's figure suggests that its kernel does send pieces.
 
 **The kernel alone asks for 1.5 times what the program wants**: 53.8 kB for each read, by `strace` of the mount. So the target of 1.2 is out of a mount's reach with these reads. Direct I/O would give exact ranges, and lose the page cache and `mmap`. It was not tried.
 
+First blocks add 0.16, and **the last 0.4 is not traced**. We guessed that reads which overlap in time were counted twice towards a stream. They were, but mending that changed nothing.
+
 ## What the rule cost streams, and how that showed
 
 - A test of exact counts failed twice in ten runs, with 6 units for 5. A stream's read had overtaken the one at its block's start, and fetched a part. A run from a file's start is a stream again once it has passed 256 KiB.
-- At 40 ms and 1 Gbit/s, one reader of a file or of frames had the same speed and units as before, through the mount, the gateway or Python. Four threads that each began inside one file fell from 91 MB/s to 80, in two runs of a debug build. So two reads in a row make a stream over a long link.
+- At 40 ms and 1 Gbit/s, one reader of a file or of frames had the same speed and units as before, through the mount, the gateway or Python. Four threads that each began inside one file fell from 91 MB/s to 80, in two runs of a debug build. So two reads in a row now make a stream over a long link. That was not timed again.
 
 ## Then the threads
 
@@ -55,6 +55,19 @@ mimalloc costs each job 3.5 MiB, so servers stay without it. A heap for each thr
 The gateway read its record of parts on another thread for every request. It now keeps the rows, and asks the kernel from memory whether the two files have changed. A trial of that alone saved 22 to 31% with one caller.
 
 Python polled before each call of its socket, and each call hands the interpreter to another thread. The kernel keeps the time limit now.
+
+## Against release 0.7
+
+`scripts/bench node`, three runs each in turn, on 12 cores of a machine with a load of 70 to 100. Medians, with the ranges. There is no such comparison on idle cores yet.
+
+| | Reads a second: 0.7 | Now | Bytes for each wanted one: 0.7 | Now |
+|---|---|---|---|---|
+| Mount, 1 thread | 1,722 (1,684 to 1,790) | 2,403 (2,277 to 2,471) | 5.04 | 2.12 |
+| Mount, 16 | 6,603 (6,462 to 7,219) | 7,038 (6,920 to 7,178) | 3.20 | 1.99 |
+| Gateway, 1 | 2,008 (1,811 to 2,199) | 2,680 (2,506 to 2,713) | 1.98 | 1.12 |
+| Gateway, 16 | 5,865 (5,325 to 5,910) | 7,207 (6,838 to 8,048) | 1.67 | 1.15 |
+
+**The goal of twice the rate is missed**, and the mount's gain with 16 threads is within the noise. Python sent 1.16 to 1.3 times its bytes in single runs, where it had sent 3.3 to 4.3.
 
 ## What stands in the way
 
