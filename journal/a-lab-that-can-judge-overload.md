@@ -36,7 +36,7 @@ The one round after these changes had a host that kept the machine's processors 
 |---|---|---|
 | `deep-tree` | Agents on 14 cores | Safety held. 30% late, 2,427 refused, refills 1,671 at p99. It took 9 s to recover from the cut |
 | `fan-out` | Agents on 17 cores | Safety held. 4.0% late, none refused, refills 184 at p99 |
-| `refill-storm` | Half the rate on one machine | Void: the generator was 541 late. In three seconds the p99 was 5 to 12, and in most over 2,000 |
+| `refill-storm` | Half the rate on one machine | Void: the generator was 541 late. In three seconds the p99 was 5 to 12, and in half of them over 2,000 |
 | `overload-then-half` | Servers on 4 cores; 20,000 reads a second, and 120,000 in the surge | Calm 5 s after the surge, with none late from then on. The generator was 72 late |
 
 The first two were called failures, with nothing to say that the host was at fault. Since then a starved machine voids such a run.
