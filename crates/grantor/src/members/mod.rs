@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::group::{Endpoint, Roster};
+use countdown_model::group::{Endpoint, Role, Roster};
 use countdown_model::{DeviceId, GroupId};
-use countdown_wire::Network;
+use countdown_wire::{Group, Network};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -172,6 +172,15 @@ impl Members {
                 protocol::answer(&mut connection).await.ok()
             }
         }
+    }
+
+    /// This member's address, if what answers there leads. For a grantor that is held back, that is
+    /// another copy of its home. It asks as a device would, since a member's hang-up starts an election.
+    pub async fn leading_twin(&self) -> Option<String> {
+        let own = self.endpoint(self.me())?;
+        let group =
+            Group::new(self.network.clone(), Roster { group: self.group, members: Vec::new() });
+        (group.status_of(&own).await.ok()?.role == Role::Leader).then_some(own.address)
     }
 
     pub fn others(&self) -> Vec<DeviceId> {

@@ -80,11 +80,7 @@ pub(crate) async fn recover(
                         copy::up_to(id, leader, members, log).await
                     }
                     Ok(Some(Response::Twin(address))) => {
-                        node.set_trouble(format!(
-                            "another copy of its home is at work at {}; stop one of the two, and \
-                             delete that one's home",
-                            escape(&address)
-                        ));
+                        node.set_trouble(twin_at(&address));
                         sleep(RETRY_AFTER).await;
                         continue;
                     }
@@ -102,7 +98,13 @@ pub(crate) async fn recover(
                 {
                     return Ok(Trust::Vouched);
                 }
-                node.set_trouble(format!("{cause}; {}", advice(&obstacle, members.me(), log)?));
+                // A survey leaves out this grantor's own key, so it cannot see a twin that leads.
+                let may_have_twin = obstacle == Obstacle::NoLeader && cause == SUPERSEDED;
+                let twin = if may_have_twin { members.leading_twin().await } else { None };
+                node.set_trouble(match twin {
+                    Some(address) => twin_at(&address),
+                    None => format!("{cause}; {}", advice(&obstacle, members.me(), log)?),
+                });
                 sleep(RETRY_AFTER).await;
                 continue;
             }
@@ -120,6 +122,13 @@ pub(crate) async fn recover(
         tracing::info!(%error, "catching up starts over");
         sleep(RETRY_AFTER).await;
     }
+}
+
+fn twin_at(address: &str) -> String {
+    format!(
+        "another copy of its home is at work at {}; stop one of the two, and delete that one's home",
+        escape(address)
+    )
 }
 
 /// Whether `leader` commits an entry without this replica. One that has yet to miss its majority is
