@@ -897,6 +897,7 @@ Those are model-labelled.
 - [A proof with changed spare bits was accepted](proof-ignores-spare-bits.md)
 - [A revoked capability opened a later version](r17-revoked-opens-later-version.md)
 - [A read is refused only after more than 10 s](refusal-after-ten-seconds.md)
+- [A read that every peer refuses can last 11 s](refused-read-keeps-its-last-chance.md)
 - [A renewal ended a member's mount and gateway](renewal-kills-members-tools.md)
 - [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
 - [A reader that fell a little behind had reads refused](starved-reader-is-refused.md)
