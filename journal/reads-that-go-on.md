@@ -66,8 +66,9 @@ Python polled before each call of its socket, and each call hands the interprete
 | Mount, 16 | 6,603 (6,462 to 7,219) | 7,038 (6,920 to 7,178) | 3.20 | 1.99 |
 | Gateway, 1 | 2,008 (1,811 to 2,199) | 2,680 (2,506 to 2,713) | 1.98 | 1.12 |
 | Gateway, 16 | 5,865 (5,325 to 5,910) | 7,207 (6,838 to 8,048) | 1.67 | 1.15 |
+| Python, 16 | 1,802 (1,760 to 2,150) | 3,683 (3,647 to 3,979) | 3.21 | 1.18 |
 
-**The goal of twice the rate is missed**, and the mount's gain with 16 threads is within the noise. Python sent 1.16 to 1.3 times its bytes in single runs, where it had sent 3.3 to 4.3.
+**Only Python meets the goal of twice the rate**, and the mount's gain with 16 threads is within the noise.
 
 ## What stands in the way
 
