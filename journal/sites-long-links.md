@@ -25,6 +25,8 @@ Without BBR, a reader doubles its connections, up to 16, while each is slow and 
 | Doubling, with the queue judged by the handshake's time | 34 in one run, 1.3 in another. Probably a busy reader's handshakes looked like a queue |
 | **Doubling, with the queue judged by the kernel's round trip** | The table above |
 
+One later run of `get`, on a machine with a load of 200, had only 1.8 MB/s. That was not traced.
+
 `run` misses its target. A trace showed 16 connections of which one was busy, for seconds. A mount reads ahead only as far as its reader has earned, and in order, so one slow block holds up the rest.
 It reached 23 MB/s after nine seconds. Smaller blocks would help, but each costs a unit.
 

@@ -38,6 +38,8 @@ fd4c3a65 and the commit "Say how long a divided job takes to keep up" ran altern
 No leaf was served more than 23 reads inside a cut. In the run that broke, the old release left the lead at the administrator's site, which the scenario then cut off.
 The 90% is of a limit of 1,600 a second. The policy keeps 4 of the 64 units back, so 94% is the most.
 
+After the new admission was merged, a debug build played them once more, on a machine with a load of 200. Bytes, `one_leaf` and `site_cut_off` came out as above. `leader_cut_off` had 12% late, and the [copy beside a farm](sites-long-links.md) 6%.
+
 ## What measures a distance
 
 | Option | Verdict |

@@ -183,6 +183,8 @@ def far_leader(bench: Bench) -> Figures:
         group.start_grantor(other)
         wait_until(group.leader)
         group.start_grantor(leader or "g1")
+        # It may lose the lead at once in an election, which would show nothing.
+        time.sleep(1)
     job = group.job("desk", cap, "reel", "200/s", 12, 4)
     moved = wait_until(lambda: group.leader() in ("g0", "g1"), 12)
     yield Figure("seconds until the lead moves", moved, at_most=30)
