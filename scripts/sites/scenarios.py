@@ -175,13 +175,15 @@ def far_leader(bench: Bench) -> Figures:
 
     yield Figure("mean ms of a grant", statistics.mean(grants_ms()), at_most=40)
     # Whichever near grantor lacks an entry cannot win.
+    tries = iter(range(5))
     while (leader := group.leader()) != "g2":
+        assert next(tries, None) is not None, "the far grantor never kept the lead"
         other = "g1" if leader == "g0" else "g0"
         group.stop(other)
         group.grant("reel", "desk")
         group.stop(leader or "g1")
         group.start_grantor(other)
-        wait_until(group.leader)
+        group.grant("reel", "desk")
         group.start_grantor(leader or "g1")
         # It may lose the lead at once in an election, which would show nothing.
         time.sleep(1)
