@@ -204,6 +204,22 @@ class Studio:
         done = self.put(*args)
         need(not done.returncode, f"`put`: {why(done)}")
 
+    # Editing
+
+    def editor(self, to: str, path: str = "plates", reads: int = 10000) -> str:
+        return self.writer(path, "--edit", "--reads", reads, to=to)
+
+    def artists(self) -> tuple[Path, Path]:
+        """Both agents may edit the eight plates. Gives the copies that they have fetched."""
+        self.receiving()
+        for name in "agent-1", "agent-2":
+            self.editor(name)
+            self.ok(name, "get", "show", self.top / name, "--delete")
+        return self.top / "agent-1", self.top / "agent-2"
+
+    def listed(self, folder: str = "plates") -> list[str]:
+        return self.ok("peer-1", "ls", "show", folder).split()
+
 
 def frames(folder: str, numbers: Iterable[int]) -> Files:
     name = folder.encode()
