@@ -125,6 +125,23 @@ impl Fetched {
         }
     }
 
+    /// Whether an update that was cut off has left it open which file the copy last had at `path`.
+    pub fn is_in_doubt(&self, path: &SharePath) -> bool {
+        self.contents(path).len() > 1
+    }
+
+    /// Whether `local` is the very file that some download wrote at `path`, and nobody's work since.
+    pub fn is_as_written(&self, path: &SharePath, content: Content, local: &Path) -> bool {
+        let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
+        let was_executable = self.guard.was_executable(place);
+        let has_new_mode = self.keeps_modes && was_executable == Some(!content.executable);
+        let identity = File::open(local).and_then(|file| Identity::of(&file));
+        let record = self.record.lock();
+        !has_new_mode
+            && !record.has(place, mark.put())
+            && identity.is_ok_and(|it| record.claim(place, mark, it) == Claim::Written)
+    }
+
     /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.
     /// `None` if no download has looked there.
     pub fn earlier(&self, path: &SharePath, edited: Content) -> Option<Replace> {

@@ -240,3 +240,31 @@ fn a_dry_run_of_put_sends_nothing() {
     assert_eq!(ana.json("put reel ana --replace --dry-run")["changes"], changes);
     assert_eq!((newest(&cluster), writes(&cluster, &cap)), (before, 0));
 }
+
+#[test]
+fn what_a_cut_off_update_wrote_is_no_change_and_brings_back_no_deleted_file() {
+    let cluster = studio(0);
+    let (admin, ana, ben) = (cluster.admin(), cluster.agent(1), cluster.agent(2));
+    let frames = Vec::from_iter((0..40).map(|number| format!("a/{number}")));
+    let publish = |take: &str| {
+        frames.iter().for_each(|it| write(cluster.path("reel").join(it), format!("{it} {take}")));
+        admin.ok("share reel --name reel");
+    };
+    publish("first");
+    admin.ok("grant reel --to agent-1 --path a --edit --reads 70 --writes 100");
+    ana.ok("get reel ana --delete");
+    publish("second");
+    ana.refused(5, "get reel ana --delete");
+    let is_new = |path: &&String| text(&cluster, &format!("ana/{path}")).ends_with("second");
+    let updated = frames.iter().find(is_new).unwrap();
+    grant_edit(&cluster, "agent-2", "a");
+    ben.ok("get reel ben --delete");
+    fs::remove_file(cluster.path("ben").join(updated)).unwrap();
+    ben.ok("submit ben --delete");
+    let deleted = newest(&cluster);
+
+    assert_eq!(ana.ok("submit ana"), "nothing has changed");
+    write(cluster.path("ana").join(updated), "hers");
+    assert_says(&ana.refused(2, "submit ana"), &[updated, "agent-2"]);
+    assert_eq!(newest(&cluster), deleted);
+}

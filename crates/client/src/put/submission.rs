@@ -240,10 +240,18 @@ fn compare(
     for done in map_on_all_cores(suspects.into_iter().filter(|it| !is_on_the_way(it)), hash) {
         let (mut change, item) = done?;
         let (path, content) = (item.path.path(), change.action.content());
+        let doubted = content.filter(|_| copy.is_in_doubt(path));
+        if doubted.is_some_and(|it| copy.is_as_written(path, it, &item.local)) {
+            continue;
+        }
         let standing = content.map_or(Standing::Edited, |it| copy.standing(path, it, &item.local));
         if matches!(standing, Standing::Edited | Standing::Put) {
             require_allowed(&item.path)?;
-            change.replace = copy.expected_at(path);
+            // A doubted file is not new, so it must not take a name that someone has deleted.
+            change.replace = match doubted {
+                Some(own) => Replace::IfStartsWith(std::array::from_fn(|at| own.hash.0[at])),
+                None => copy.expected_at(path),
+            };
             changes.push(change.clone());
         }
         // A file that may be the user's own stays so, until it is sent.
