@@ -1,6 +1,6 @@
-# `submit --under` publishes the files of another share
+# `submit --under` published the files of another share
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -8,16 +8,16 @@ A trial of [editing](../../docs/editing.md) on real processes, by someone who wr
 
 ## How it showed
 
-An artist has fetched two shares into one folder. `submit` asks her to name one with `--under`, and then publishes the other's file in it, with exit 0. All readers of that shot now have it.
+An artist had fetched two shares into one folder. `submit` asked her to name one with `--under`, and then published the other's file in it, with exit 0. All readers of that shot then had it.
 
 ## Cause
 
-Only the named share's record is read, so the other's files count as new. The files of a second copy inside the first do so too.
+Only the named share's record was read, so the other's files counted as new.
 
-## A way to mend it
+## Fix
 
-`Record::of_other_shares` has those marks, so `submit` could leave the files out, and say so. This was not tried.
+`submit` leaves out each file that is just as a download of another share wrote it into that folder, and says so. One that she has edited or copied is her work, and is sent. So are the files of a second copy that lies further down, which has a record of its own.
 
 ## Test
 
-`scripts/known-bugs/writes/submit-sends-another-shares-files.py` is expected to fail.
+`editing::submitting::what_was_fetched_from_another_share_is_not_published_in_this_one`.

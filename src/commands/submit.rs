@@ -111,6 +111,10 @@ fn note_what_is_left_out(submission: &Submission, out: Output) {
         let names = counted(submission.excluded.len() as u64, "name");
         out.note(format_args!("left out {names} that the share excludes, such as `{first}`"));
     }
+    if let Some(first) = submission.foreign.first() {
+        let files = counted(submission.foreign.len() as u64, "file");
+        out.note(format_args!("left out {files} fetched from another share, such as `{first}`"));
+    }
     if let Some(first) = submission.missing_links.first() {
         let links = counted(submission.missing_links.len() as u64, "link");
         out.note(format_args!("the share keeps {links} that this folder lacks, such as `{first}`"));

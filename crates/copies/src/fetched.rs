@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use countdown_model::delivery::{Content, Replace};
 use countdown_model::{Origin, Refusal, ShareId, SharePath};
@@ -32,6 +32,8 @@ pub struct Fetched {
     record: Arc<Mutex<Record>>,
     guard: Guard,
     keeps_modes: bool,
+    /// What downloads of other shares have put in the same folder.
+    others: OnceLock<Record>,
 }
 
 /// What a copy's record says of one of its files.
@@ -89,7 +91,7 @@ impl Candidate {
             ignores_case,
         };
         let guard = Guard::new(record.clone(), rules, Arc::default());
-        Some(Fetched { record, guard, keeps_modes })
+        Some(Fetched { record, guard, keeps_modes, others: OnceLock::new() })
     }
 }
 
@@ -140,6 +142,16 @@ impl Fetched {
         !has_new_mode
             && !record.has(place, mark.put())
             && identity.is_ok_and(|it| record.claim(place, mark, it) == Claim::Written)
+    }
+
+    /// Whether a download of another share wrote the very file `local` at `path`, and it is unchanged.
+    pub fn is_another_shares(&self, path: &SharePath, content: Content, local: &Path) -> bool {
+        let others = self.others.get_or_init(|| self.record.lock().of_other_shares());
+        let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
+        others.knows(place)
+            && File::open(local)
+                .and_then(|file| Identity::of(&file))
+                .is_ok_and(|it| others.claim(place, mark, it) == Claim::Written)
     }
 
     /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.

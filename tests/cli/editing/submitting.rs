@@ -268,3 +268,16 @@ fn what_a_cut_off_update_wrote_is_no_change_and_brings_back_no_deleted_file() {
     assert_says(&ana.refused(2, "submit ana"), &[updated, "agent-2"]);
     assert_eq!(newest(&cluster), deleted);
 }
+
+#[test]
+fn what_was_fetched_from_another_share_is_not_published_in_this_one() {
+    let cluster = studio(0);
+    let (_, admin, ana) = (fetched(&cluster), cluster.admin(), cluster.agent(1));
+    write(cluster.path("other/a/secret"), "another client's");
+    admin.ok("share other --name other");
+    admin.ok("grant other --to agent-1 --follow --reads 100");
+    ana.ok("get other ana");
+    write(cluster.path("ana/a/own"), "hers");
+    assert_eq!(ana.ok("submit ana --under reel"), "submitted: 1 added");
+    assert_eq!(ana.ok("ls reel a"), "one\nown\ntwo");
+}

@@ -37,6 +37,8 @@ pub struct Submission {
     hashed: Vec<(Item, Change)>,
     /// The new names that the share excludes.
     pub excluded: Vec<SharePath>,
+    /// The files that were fetched there from another share. Its readers may be other people.
+    pub foreign: Vec<SharePath>,
     /// The links that the copy has lost. No delivery deletes one.
     pub missing_links: Vec<SharePath>,
     /// Whether an earlier release made the copy, so that its deletions cannot be seen.
@@ -236,7 +238,7 @@ fn compare(
         }
         Ok::<_, Refusal>((Change::of(&item)?, item))
     };
-    let (mut changes, mut hashed) = (Vec::new(), Vec::new());
+    let (mut changes, mut hashed, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
     for done in map_on_all_cores(suspects.into_iter().filter(|it| !is_on_the_way(it)), hash) {
         let (mut change, item) = done?;
         let (path, content) = (item.path.path(), change.action.content());
@@ -246,6 +248,10 @@ fn compare(
         }
         let standing = content.map_or(Standing::Edited, |it| copy.standing(path, it, &item.local));
         if matches!(standing, Standing::Edited | Standing::Put) {
+            if content.is_some_and(|it| copy.is_another_shares(path, it, &item.local)) {
+                foreign.push(path.clone());
+                continue;
+            }
             require_allowed(&item.path)?;
             // A doubted file is not new, so it must not take a name that someone has deleted.
             change.replace = match doubted {
@@ -277,6 +283,7 @@ fn compare(
         changes,
         hashed,
         excluded,
+        foreign,
         missing_links,
     })
 }
