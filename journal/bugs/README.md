@@ -119,11 +119,22 @@ Those are model-labelled.
 
 ### Writes
 
+- [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
+- [A moved copy submits a file that a colleague has deleted](moved-copy-submits-a-deleted-file.md)
+- [A new folder at a copy's path deletes files that it never had](new-folder-submits-anothers-deletions.md)
+- [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
 - [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
+- [A rename brings back a file that a colleague has deleted](rename-undoes-a-deletion.md)
+- [The repeat of a killed `submit` brings back a deleted file](repeated-submit-undoes-a-deletion.md)
 - [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
+- [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
+- [`submit` can never put a file where a folder was](submit-cannot-replace-a-folder.md)
+- [`submit` publishes the old file that `get` kept](submit-sends-a-kept-file.md)
+- [`submit` undoes a colleague's `chmod`](submit-undoes-a-chmod.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
+- [One used-up capability stops the update of another's paths](used-up-shot-stops-another.md)
 
 ### Teams and links
 
@@ -334,6 +345,7 @@ Those are model-labelled.
 - [`grantor remove` of a mistyped key exited with 0](mistyped-grantor-is-called-removed.md)
 - [A grantor that moved while another was down left the group down](move-beside-reboot-stops-group.md)
 - [A home that was left behind under release 0.5 undoes a revocation](move-under-0-5-undoes-revocation.md)
+- [An old copy of a grantor's home waits for a leader that is its own twin](old-home-waits-for-a-leader-that-is-its-twin.md)
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
 - [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
 - [An old copy of a sole voter joined the group with entries of its own](old-sole-voter-joins-with-its-own-entries.md)
@@ -1199,6 +1211,7 @@ Those are model-labelled.
 - [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
 - [`receive` accepts a cloud folder, and every `put` then fails](cloud-folder-fails-every-put.md)
 - [`put` confirmed an empty folder that no version had](confirmed-folder-was-not-published.md)
+- [After an update that was cut off, `submit` brought back a deleted file](cut-off-update-submits-a-deleted-file.md)
 - [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
 - [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
 - [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
@@ -1258,6 +1271,7 @@ Those are model-labelled.
 - [With two receivers on a busy machine, a confirmed file is refused for a moment](slow-receiver-misses-anothers-version.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
+- [`submit --under` published the files of another share](submit-sends-another-shares-files.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
 - [A revoked writer is told to use another name](swept-delivery-is-called-bad-input.md)
 - [A late `put` replaced a take that its owner had put back with its exact time](take-put-back-is-still-the-writers.md)
