@@ -720,6 +720,7 @@ Those are model-labelled.
 - [The last publisher could not serve its files in the next version](outgoing-publisher-gets-no-offer.md)
 - [An overtaken `--wait` fails if no mirror took its version's offer](overtaken-wait-needs-the-offer.md)
 - [A version still counted after its adopted file was overwritten](overwritten-adopted-version-counts.md)
+- [A publisher's own mirror passes for one that has the new manifest](own-mirror-takes-the-offer.md)
 - [Partial mirror cannot be added again](partial-mirror-cannot-be-added-again.md)
 - [A command that was suspended blames a mirror or the grantors](pause-fails-a-wait.md)
 - [A prune failed another command's wait](prune-fails-anothers-wait.md)

@@ -121,6 +121,10 @@ pub async fn offer(
             continue;
         }
         let Err(why) = result else {
+            // This device's own mirror goes off with it, so the others count as if they had the only copy.
+            if mirror.peer == myself.name {
+                sources.extend(open);
+            }
             let deadline = Instant::now() + OTHERS_LIMIT;
             while !sources.is_empty()
                 && let Ok(Some((mirror, _))) = timeout_at(deadline, offers.next()).await
