@@ -19,6 +19,8 @@ A stamp covers the inode, the size and both times. The status time alone, which 
 
 On a busy machine, with a development build, one changed file in a copy of 10,000 took 132 ms, of which comparing took 53. `put --replace` took 272 ms with files of only 16 KiB. A later run beside a whole test suite on the same disk took 451 ms, worst 525, with 66 for comparing, and `put --replace` took 662. Each figure is the median of ten, or of five for comparing.
 
+Three runs of a release build on 32 idle cores gave medians of 135, 188 and 194 ms, and worst cases of 157, 269 and 229. The host held back processor time in the last two. Comparing took 58 to 77 ms, and `put --replace` 293 to 407. So the median is under 200 ms, and the worst case is not. A `put` of one small file takes 109 to 119 ms there, so the rest is the delivery, which was not taken apart.
+
 ## A rename
 
 The receiver gives the old file a second name, the staged one. From there it is an ordinary write and an ordinary deletion, so the commit, the renames and the recovery after a kill did not change. The file must have the stated hash, and the writer must be allowed to delete it. So naming a hash fetches nothing, and a wrong guess costs a unit.
@@ -49,4 +51,4 @@ The record also never forgot a file that both sides had lost. So after "Ben has 
 
 [A delivery with a message had a version to itself](whole-deliveries.md), and every artist writes one. The group keeps each delivery's common folder, so a message is unambiguous as long as no other delivery of its version lies in or above that folder. That is now the rule.
 
-Before, 200 artists with messages took 19.9 s, against 0.56 s with none. After, they took 1.47 s, against 1.32. Each is one run on a busy machine.
+Before, 200 artists with messages took 19.9 s, against 0.56 s with none. After, they took 1.47 s, against 1.32. Each is one run on a busy machine. On 32 idle cores they now take 0.65 and 0.64 s, against 0.67 and 0.75 with no message. A third run was stopped at its limit of 70 s, set-up included, with no figure. The earlier rule had not finished there within that limit in any of three runs.
