@@ -121,8 +121,6 @@ Those are model-labelled.
 
 - [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
-- [A moved copy submits a file that a colleague has deleted](moved-copy-submits-a-deleted-file.md)
-- [A new folder at a copy's path deletes files that it never had](new-folder-submits-anothers-deletions.md)
 - [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
 - [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
 - [A rename brings back a file that a colleague has deleted](rename-undoes-a-deletion.md)
@@ -131,7 +129,6 @@ Those are model-labelled.
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
 - [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
 - [`submit` can never put a file where a folder was](submit-cannot-replace-a-folder.md)
-- [`submit` publishes the old file that `get` kept](submit-sends-a-kept-file.md)
 - [`submit` undoes a colleague's `chmod`](submit-undoes-a-chmod.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 - [One used-up capability stops the update of another's paths](used-up-shot-stops-another.md)
@@ -1234,7 +1231,9 @@ Those are model-labelled.
 - [An owner that cannot write its top folder cannot receive](locked-top-folder-cannot-receive.md)
 - [Locked top folder loses a deletion](locked-top-folder-loses-a-deletion.md)
 - [A path of just 4,096 bytes was refused for a conflict](longest-path-blames-a-conflict.md)
+- [A moved copy submits a file that a colleague has deleted](moved-copy-submits-a-deleted-file.md)
 - [A folder that was moved away and back disowned a writer's files](moved-folder-disowned-files.md)
+- [A new folder at a copy's path deletes files that it never had](new-folder-submits-anothers-deletions.md)
 - [New receiver refuses retakes](new-receiver-refuses-retakes.md)
 - [Others ignore file stops put](others-ignore-file-stops-put.md)
 - [A delivery fails if another owner publishes meanwhile](overtaken-delivery-is-refused.md)
@@ -1272,6 +1271,7 @@ Those are model-labelled.
 - [With two receivers on a busy machine, a confirmed file is refused for a moment](slow-receiver-misses-anothers-version.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
+- [`submit` publishes the old file that `get` kept](submit-sends-a-kept-file.md)
 - [`submit --under` published the files of another share](submit-sends-another-shares-files.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
 - [A revoked writer is told to use another name](swept-delivery-is-called-bad-input.md)

@@ -1,6 +1,6 @@
 # `submit` publishes the old file that `get` kept
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ An artist's program saves a plate unchanged, by a rename. A colleague changes th
 
 A kept file gets a name that is never published only in a folder with a `.countdown`. An artist's copy has none.
 
-## A way to mend it
+## Fix
 
-Under an edit capability `get` could use `.countdown-kept-N.NAME` too, which `submit` passes over. This was not tried.
+`submit` exits with 2 and names each new `NAME.kept-N` whose `NAME` the copy has had. It does not leave the file out, as it may be the user's work.
 
 ## Test
 
-`scripts/known-bugs/writes/submit-sends-a-kept-file.py` is expected to fail.
+`editing::submitting::an_old_file_that_an_update_has_kept_is_sent_only_under_another_name`.

@@ -132,6 +132,25 @@ impl Fetched {
         self.contents(path).len() > 1
     }
 
+    /// Whether the record cannot say what this very folder last had at `path`: it is another folder's, or
+    /// was begun after a move.
+    pub fn is_unconfirmed(&self, path: &SharePath) -> bool {
+        self.record.lock().doubts_at(self.guard.place(path)).next().is_some()
+    }
+
+    /// Whether only an earlier folder at this one's path has had `path`.
+    pub(crate) fn has_only_inherited(&self, path: &SharePath) -> bool {
+        self.record.lock().doubts_at(self.guard.place(path)).eq([Mark::INHERITED])
+    }
+
+    /// Whether `path` is new, and named as a download names a file that has given way.
+    pub fn may_have_kept(&self, path: &SharePath) -> bool {
+        let Some((first, number)) = path.as_str().rsplit_once(".kept-") else { return false };
+        number.parse::<u64>().is_ok()
+            && !self.knows(path)
+            && first.parse().is_ok_and(|first| self.knows(&first))
+    }
+
     /// Whether `local` is the very file that some download wrote at `path`, and nobody's work since.
     pub fn is_as_written(&self, path: &SharePath, content: Content, local: &Path) -> bool {
         let (place, mark) = (self.guard.place(path), Mark::file(content.hash));

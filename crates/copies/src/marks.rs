@@ -63,6 +63,10 @@ impl Mark {
     pub(crate) const COVERED: Self = Self([6; 16]);
     /// At the top folder's place for coverage: the record has those marks, as one of release 0.7 has not.
     pub(crate) const HAS_COVERAGE: Self = Self([7; 16]);
+    /// At a path's place for doubts: the folder may be a backup or have moved, and no download has looked since.
+    pub(crate) const UNCONFIRMED: Self = Self([8; 16]);
+    /// The same in a folder that began with no fetched file: only an earlier folder at its path had this.
+    pub(crate) const INHERITED: Self = Self([9; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {
@@ -102,6 +106,15 @@ impl Mark {
 
     pub fn unlabelled(self) -> Self {
         self.with(b"unlabelled")
+    }
+
+    pub(crate) fn is_a_doubt(self) -> bool {
+        self == Self::UNCONFIRMED || self == Self::INHERITED
+    }
+
+    /// False for a folder's mark, and for those above that state some fact.
+    pub(crate) fn has_content(self) -> bool {
+        self.content() != [self.0[0]; CONTENT_BYTES]
     }
 
     pub(crate) fn content(self) -> [u8; CONTENT_BYTES] {

@@ -7,7 +7,8 @@
 //!
 //! The record is a log of rows of one size, to which any number of downloads append. It is kept
 //! outside the copy, which then holds nothing but the share's files. Each folder that has been at the
-//! copy's path has its own, which starts as the one that was used last.
+//! copy's path has its own, which starts as the one that was used last. That may not describe this
+//! folder, so each of its paths is in doubt until a download or a delivery settles it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -87,6 +88,12 @@ impl Place {
         Self::from_key(Mark::file(Hash(hash)).0)
     }
 
+    /// Where the record says that its marks here may not describe this folder.
+    fn of_doubts(self) -> Self {
+        let derive = |key: Key| Hash(blake3::derive_key("countdown copy doubts", &key));
+        Self(self.0.map(|key| Mark::file(derive(key)).0))
+    }
+
     pub fn key(self) -> Key {
         self.0[0]
     }
@@ -110,19 +117,65 @@ impl Record {
         let path = records.join(format!("{name}-{}.{}", origin.group, identity.to_hex()));
         let of_release_0_4 = origin.is_inherited.then(|| records.join(name));
         let log = |path| Log { path, header: [MAGIC, bytes, b"\0"].concat(), read: None };
-        if !path.exists()
-            && folder.read_dir().is_ok_and(|mut names| names.next().is_some())
-            && let Some(last) = turns(&path).pop().or(of_release_0_4)
-        {
-            log(last).read_on(&mut record.marks, false).ok();
-            // A scratch folder that was made again has not looked where the one before it did.
-            if !record.has_fetched_some_file_of(folder) {
-                record.marks.all.retain(|(_, mark), _| Mark(*mark) != Mark::COVERED);
+        if !path.exists() && folder.read_dir().is_ok_and(|mut names| names.next().is_some()) {
+            let anothers = turns(&path).pop();
+            if let Some(last) = anothers.clone().or(of_release_0_4) {
+                log(last).read_on(&mut record.marks, false).ok();
+                let may_be_a_backup = record.has_fetched_some_file_of(folder);
+                // A scratch folder that was made again has not looked where the one before it did.
+                if !may_be_a_backup {
+                    record.marks.all.retain(|(_, mark), _| Mark(*mark) != Mark::COVERED);
+                }
+                if anothers.is_some() {
+                    record.doubt_what_is_inherited(folder, may_be_a_backup);
+                }
             }
+            record.doubt_what_has_moved(&path);
         }
         record.log = Some(log(path));
         record.refresh();
         record
+    }
+
+    /// A backup may also hold files that the earlier folder has since deleted and forgotten.
+    fn doubt_what_is_inherited(&mut self, folder: &Path, may_be_a_backup: bool) {
+        self.marks.all.retain(|(_, mark), _| !Mark(*mark).is_a_doubt());
+        let mut places = self.marks.places_with_content();
+        if may_be_a_backup {
+            let path_of = |file: &Path| file.strip_prefix(folder).ok()?.to_str()?.parse().ok();
+            // `submit` fails by itself at what cannot be searched.
+            _ = deep::walk(folder, |file, status| {
+                let path = path_of(file).filter(|_| !status.is_dir());
+                places.extend(path.map(|path| Place::of(&path, false)));
+                Ok(true)
+            });
+        }
+        self.doubt(places, if may_be_a_backup { Mark::UNCONFIRMED } else { Mark::INHERITED });
+    }
+
+    /// What this folder had under its earlier paths is not new, though its `own` record lacks it.
+    fn doubt_what_has_moved(&mut self, own: &Path) {
+        // After the hash of the folder's path come the share, the group and the folder's identity.
+        let rest = |path: &Path| Some(path.file_name()?.to_str()?.split_once('-')?.1.to_owned());
+        let all = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
+        for path in all.map(|it| it.path()).filter(|it| it != own && rest(it) == rest(own)) {
+            let Some(header) = header_of(&path) else { continue };
+            let (header, mut marks) = ([header, vec![0]].concat(), Marks::default());
+            Log { path, header, read: None }.read_on(&mut marks, false).ok();
+            self.doubt(marks.places_with_content(), Mark::UNCONFIRMED);
+        }
+    }
+
+    /// For a record that has no file yet, and whose first save so writes all marks.
+    fn doubt(&mut self, places: Vec<Place>, mark: Mark) {
+        for place in places {
+            self.marks.apply((ADD, place.of_doubts().key(), mark.0));
+        }
+    }
+
+    /// The marks that say why those at `place` may not describe this folder.
+    pub fn doubts_at(&self, place: Place) -> impl Iterator<Item = Mark> {
+        self.marks_at(place.of_doubts()).map(|it| it.1)
     }
 
     /// True also if `folder` cannot be searched.
@@ -199,7 +252,7 @@ impl Record {
 
     /// Notes that a record which is still empty will have all modes, and all coverage.
     pub fn begin(&mut self) {
-        if self.marks.all.is_empty() {
+        if self.all().all(|(_, mark)| mark.is_a_doubt()) {
             self.add(Place::of(&SharePath::root(), false).of_mode(), Mark::HAS_MODES);
             self.add(Place::of_coverage(""), Mark::HAS_COVERAGE);
         }
@@ -299,7 +352,8 @@ impl Record {
             (*path, *other) != (place.key(), mark)
                 && ((*added < began && !is_there(*other)) || *other == mark.intended())
         };
-        let stale: Vec<_> = self.marks_at(place).filter(is_stale).collect();
+        let stale = self.marks_at(place).filter(is_stale);
+        let stale = Vec::from_iter(stale.chain(self.marks_at(place.of_doubts())));
         self.add(place, mark);
         stale.into_iter().for_each(|(path, other, _)| self.change((DROP, path, other.0)));
     }
@@ -340,6 +394,11 @@ impl Record {
 }
 
 impl Marks {
+    fn places_with_content(&self) -> Vec<Place> {
+        let marks = self.all.keys().filter(|(_, mark)| Mark(*mark).has_content());
+        marks.map(|(place, _)| Place::from_key(*place)).collect()
+    }
+
     /// Whether it changed anything. A power cut can leave rows of zeros.
     fn apply(&mut self, (change, path, mark): Row) -> bool {
         match change {

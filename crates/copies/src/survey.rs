@@ -51,6 +51,7 @@ impl Fetched {
             within.iter().any(|it| path.is_within(it.path()))
                 && !seen.contains(&self.key(path))
                 && self.had_a_file_at(path)
+                && !self.has_only_inherited(path)
         };
         for (path, row) in index.into_iter().filter(|it| is_missing(&it.0)) {
             if row.is_link { &mut survey.missing_links } else { &mut survey.missing }.push(path);

@@ -281,3 +281,74 @@ fn what_was_fetched_from_another_share_is_not_published_in_this_one() {
     assert_eq!(ana.ok("submit ana --under reel"), "submitted: 1 added");
     assert_eq!(ana.ok("ls reel a"), "one\nown\ntwo");
 }
+
+#[test]
+fn a_new_folder_at_a_copys_path_deletes_only_what_it_has_had() {
+    let cluster = studio(0);
+    let (_, ana) = (fetched(&cluster), cluster.agent(1));
+    rename(&cluster, "ana", "old");
+    write(cluster.path("ana/a/own"), "hers");
+    ana.ok("get reel ana --path a/one");
+    assert_eq!(ana.ok("submit ana --delete"), "submitted: 1 added");
+    assert_eq!(ana.ok("ls reel a"), "one\nown\ntwo");
+    fs::remove_file(cluster.path("ana/a/one")).unwrap();
+    assert_eq!(ana.ok("submit ana --delete"), "submitted: 1 deleted");
+    assert_eq!(ana.ok("ls reel a"), "own\ntwo");
+}
+
+#[test]
+fn a_backup_in_a_copys_place_undoes_nothing_and_can_be_edited_after_an_update() {
+    let cluster = studio(0);
+    write(cluster.path("reel/a/same"), "same");
+    cluster.admin().ok("share reel --name reel");
+    let (_, ana, ben) = (fetched(&cluster), cluster.agent(1), cluster.agent(2));
+    copy_folder(&cluster.path("ana"), &cluster.path("backup"));
+    ["ben/a/one", "ben/a/new"].into_iter().for_each(|it| write(cluster.path(it), "ben's"));
+    fs::remove_file(cluster.path("ben/a/two")).unwrap();
+    ben.ok("submit ben --delete");
+    ana.ok("get reel ana --delete");
+    fs::remove_dir_all(cluster.path("ana")).unwrap();
+    rename(&cluster, "backup", "ana");
+    let before = newest(&cluster);
+    assert_says(&ana.refused(2, "submit ana --delete"), &["a/one", "a/two", "a/new"]);
+    ana.refused(2, "get reel ana --delete");
+    assert_says(&ana.refused(2, "submit ana --delete"), &["a/one", "a/two"]);
+    assert_eq!(newest(&cluster), before);
+
+    ["one", "two"].into_iter().for_each(|it| rename(&cluster, &format!("ana/a/{it}"), it));
+    ana.ok("get reel ana --delete");
+    ["ana/a/same", "ana/a/own"].into_iter().for_each(|it| write(cluster.path(it), "hers"));
+    fs::remove_file(cluster.path("ana/a/new")).unwrap();
+    assert_eq!(ana.ok("submit ana --delete"), "submitted: 1 changed, 1 added, 1 deleted");
+}
+
+#[test]
+fn a_moved_copy_brings_back_a_deleted_file_only_by_a_put() {
+    let cluster = studio(0);
+    let (_, ana, ben) = (fetched(&cluster), cluster.agent(1), cluster.agent(2));
+    rename(&cluster, "ana", "moved");
+    fs::remove_file(cluster.path("ben/a/two")).unwrap();
+    ben.ok("submit ben --delete");
+    ana.ok("get reel moved --delete");
+    ["moved/a/one", "moved/a/own"].into_iter().for_each(|it| write(cluster.path(it), "hers"));
+    assert_says(&ana.refused(2, "submit moved"), &["a/two", "was moved"]);
+    assert_eq!(ana.ok("ls reel a"), "one");
+    ana.ok("put reel moved/a/two --path a/two");
+    ana.ok("submit moved");
+    assert_eq!([ana.ok("ls reel a"), ana.ok("cat reel a/one")], ["one\nown\ntwo", "hers"]);
+}
+
+#[test]
+fn an_old_file_that_an_update_has_kept_is_sent_only_under_another_name() {
+    let cluster = studio(0);
+    let (_, ana, ben) = (fetched(&cluster), cluster.agent(1), cluster.agent(2));
+    write(cluster.path("saving"), "a/one");
+    rename(&cluster, "saving", "ana/a/one");
+    write(cluster.path("ben/a/one"), "ben's");
+    ben.ok("submit ben");
+    ana.ok("get reel ana --delete");
+    assert_says(&ana.refused(2, "submit ana"), &["a/one.kept-1"]);
+    rename(&cluster, "ana/a/one.kept-1", "ana/a/earlier");
+    ana.ok("submit ana");
+    assert_eq!(ana.ok("ls reel a"), "earlier\none\ntwo");
+}

@@ -19,6 +19,8 @@ use crate::Client;
 
 /// So many fit a frame to a receiver, however long they are.
 const PATHS_PER_QUESTION: usize = 250;
+/// An error names at most so many files.
+const NAMED: usize = 20;
 
 /// Some paths of a folder that this device has downloaded into.
 pub struct WorkingCopy {
@@ -265,6 +267,7 @@ fn compare(
             hashed.push((item, change));
         }
     }
+    require_own_work(&copy, &changes, &missing)?;
     let mut gone = HashMap::<_, Vec<_>>::new();
     for path in missing.iter().rev() {
         if let Replace::IfStartsWith(start) = copy.expected_at(path) {
@@ -286,6 +289,36 @@ fn compare(
         foreign,
         missing_links,
     })
+}
+
+/// Refuses the differences that may be none of the user's doing.
+fn require_own_work(
+    copy: &Fetched,
+    changes: &[Change],
+    missing: &[SharePath],
+) -> Result<(), Refusal> {
+    let ask = |paths: Vec<&SharePath>, why: &str| {
+        let mut names = String::from_iter(paths.iter().take(NAMED).map(|it| format!("\n  {it}")));
+        if paths.len() > NAMED {
+            names += &format!("\n  and {} more", paths.len() - NAMED);
+        }
+        match paths.is_empty() {
+            true => Ok(()),
+            false => Err(Refusal::BadInput(format!("nothing was published, as {why}:{names}"))),
+        }
+    };
+    let files = changes.iter().filter(|it| it.action.content().is_some()).map(|it| it.path.path());
+    ask(
+        files.clone().chain(missing).filter(|it| copy.is_unconfirmed(it)).collect(),
+        "this folder was moved or has taken another's place, so these may be out of date rather than \
+         your changes; move them away, run `get --delete` and redo your changes, or send a new file \
+         with `put`",
+    )?;
+    ask(
+        files.filter(|it| copy.may_have_kept(it)).collect(),
+        "these are named like the old files that `get` keeps; delete or move them, or rename those \
+         that you mean to send",
+    )
 }
 
 /// Like `canonicalize`, for a path whose last names may be missing.
