@@ -121,7 +121,6 @@ Those are model-labelled.
 
 - [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
-- [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
 - [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
 - [A rename brings back a file that a colleague has deleted](rename-undoes-a-deletion.md)
 - [The repeat of a killed `submit` brings back a deleted file](repeated-submit-undoes-a-deletion.md)
@@ -1237,6 +1236,7 @@ Those are model-labelled.
 - [New receiver refuses retakes](new-receiver-refuses-retakes.md)
 - [Others ignore file stops put](others-ignore-file-stops-put.md)
 - [A delivery fails if another owner publishes meanwhile](overtaken-delivery-is-refused.md)
+- [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
 - [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
 - [`put` confirmed the earlier bytes of a file that changed while it was sent](put-confirmed-a-file-that-grew.md)
 - [`put` delivers an empty file for one that states no size](put-delivers-a-proc-file-empty.md)

@@ -258,6 +258,13 @@ impl Fetched {
         })
     }
 
+    /// Those of `paths` that this copy has never fetched or submitted, as far as it remembers.
+    pub fn never_had(&self, mut paths: Vec<SharePath>) -> BTreeSet<SharePath> {
+        paths.retain(|path| !self.knows(path));
+        let index = if paths.is_empty() { HashMap::new() } else { self.indexed() };
+        paths.into_iter().filter(|path| !index.contains_key(path)).collect()
+    }
+
     pub fn has_index(&self) -> bool {
         self.record.lock().index().is_some_and(|it| it.exists())
     }

@@ -79,3 +79,30 @@ fn a_dry_run_of_share_lists_the_changes_and_leaves_them_to_the_real_one() {
     assert_eq!(admin.json("share reel --name reel")["deleted"], 1);
     assert_eq!([admin.ok("cat reel a/one"), admin.ok("cat reel b/new")], ["changed", "new"]);
 }
+
+#[test]
+fn a_submit_brings_back_no_deleted_file_that_its_folder_had_shared() {
+    let cluster = studio(1);
+    let (server, laptop, ana) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
+    server.ok("owners reel --add peer-1");
+    laptop.ok("get reel lap --delete");
+    ["lap/a/gone", "lap/a/stays"].into_iter().for_each(|it| write(cluster.path(it), it));
+    laptop.ok("share lap --name reel");
+    server.ok("get reel reel --delete --replace");
+    grant_edit(&cluster, "agent-1", "a");
+    ana.ok("get reel ana --delete");
+    fs::remove_file(cluster.path("ana/a/gone")).unwrap();
+    ana.ok("submit ana --delete");
+    assert_says(&laptop.refused(2, "submit lap"), &["a/gone"]);
+    assert_eq!(ana.ok("ls reel a"), "one\nstays\ntwo");
+
+    // Its own new files and renames need no word, even back to a name that it has shared.
+    fs::remove_file(cluster.path("lap/a/gone")).unwrap();
+    write(cluster.path("lap/a/new"), "new");
+    laptop.ok("submit lap");
+    for (from, to) in [("lap/a/stays", "lap/a/moved"), ("lap/a/moved", "lap/a/stays")] {
+        fs::rename(cluster.path(from), cluster.path(to)).unwrap();
+        assert_eq!(laptop.ok("submit lap --delete"), "submitted: 1 renamed");
+    }
+    assert_eq!(ana.ok("ls reel a"), "new\none\nstays\ntwo");
+}

@@ -6,10 +6,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_content::map_on_all_cores;
+use countdown_content::{RECORD_FOLDER, map_on_all_cores};
 use countdown_copies::{Candidate, Fetched, Item, ItemKind, Standing, Survey};
 use countdown_model::delivery::{Action, Replace, Spelled, ToReceiver, require_writable};
 use countdown_model::{CapId, Refusal, Scope, ShareId, SharePath, escape};
+use countdown_publishing::Record;
 use tokio::task::spawn_blocking;
 
 use super::plan::Change;
@@ -134,6 +135,13 @@ impl Client {
         writers: &[(CapId, Scope)],
     ) -> Result<Submission, Refusal> {
         let share = (share, self.origin(share).await?);
+        let base = match writers.first().filter(|_| top.join(RECORD_FOLDER).is_dir()) {
+            Some((cap, _)) => {
+                let name = self.show(*cap).await?.share;
+                Some(Record::in_folder(&top, &name, self.group().roster().group))
+            }
+            None => None,
+        };
         let look = move || {
             let copy = candidate.of(share).ok_or_else(|| {
                 Refusal::BadInput(format!(
@@ -165,7 +173,7 @@ impl Client {
         }
         survey.suspects.retain(|it| !excluded.contains(it.path.path()));
         let scopes = Vec::from_iter(writers.iter().map(|it| it.1.clone()));
-        let compare = move || compare(copy, survey, &scopes, excluded.into_iter().collect());
+        let compare = move || compare(copy, base, survey, &scopes, excluded.into_iter().collect());
         spawn_blocking(compare).await.map_err(stopped)?
     }
 
@@ -223,6 +231,7 @@ impl Client {
 /// Hashes the suspects, and makes the changes. It waits for the disk.
 fn compare(
     copy: Arc<Fetched>,
+    base: Option<Record>,
     Survey { suspects, missing, missing_links }: Survey,
     scopes: &[Scope],
     excluded: Vec<SharePath>,
@@ -268,6 +277,9 @@ fn compare(
         }
     }
     require_own_work(&copy, &changes, &missing)?;
+    if let Some(base) = base {
+        expect_what_was_shared(&copy, &base, &mut changes)?;
+    }
     let mut gone = HashMap::<_, Vec<_>>::new();
     for path in missing.iter().rev() {
         if let Replace::IfStartsWith(start) = copy.expected_at(path) {
@@ -289,6 +301,29 @@ fn compare(
         foreign,
         missing_links,
     })
+}
+
+/// What `share` has published from the folder is not new, so it must not take a name that someone has deleted.
+fn expect_what_was_shared(
+    copy: &Fetched,
+    base: &Record,
+    changes: &mut [Change],
+) -> Result<(), Refusal> {
+    let mut new = Vec::from_iter(changes.iter_mut().filter(|it| it.replace == Replace::Nothing));
+    if new.is_empty() || !base.has_been_shared() {
+        return Ok(());
+    }
+    let shared = base.shared_files(&Scope::everything()).map_err(|error| {
+        Refusal::LocalFault(format!("cannot read the folder's `{RECORD_FOLDER}`: {error}"))
+    })?;
+    let shared = copy.never_had(shared);
+    for change in new.iter_mut().filter(|it| shared.contains(it.path.path())) {
+        if let Some(own) = change.action.content() {
+            // No file has this hash, so it passes only as a repeat: with these very bytes and this mode.
+            change.replace = Replace::IfStartsWith(std::array::from_fn(|at| !own.hash.0[at]));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses the differences that may be none of the user's doing.
