@@ -54,6 +54,11 @@ These were measured only together.
 
 All of a small count as credit was rejected on paper. The last burst of an exact count would not wait, but one power cut could take the whole count.
 
+Two more showed after the figures below were taken:
+
+- **Credit could idle for 20 s.** The independent fault check failed five runs of six, as it expects all of an idle leaf's units back in 10 s. Credit now idles for 8 s, and the check is unchanged.
+- **Every new record that is not pooled is a reader.** A team's capability got 48 units that nobody could spend, and the simulation saw them forfeited. It now gets none.
+
 ## Figures
 
 Old is 94fd577d with the new lab. New also has the other work of this release up to a2c3d6e9. They ran in turn on 32 idle cores, with 2 ms added to each sync, which then took 2.9. Waits are p99s in ms, one for each run.

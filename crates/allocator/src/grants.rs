@@ -225,7 +225,8 @@ impl Allocator {
     /// no other. A pooled leaf's units are its siblings' too, so it gets none before it reads.
     pub(crate) fn credit_at_birth(&mut self, leaf: Slot) {
         let (ledger, cap) = (&self.draft.ledger, &self.draft.ledger.caps()[leaf]);
-        let is_reader = !(cap.writes() || cap.for_mirror || cap.pooled);
+        let is_reader =
+            !(cap.writes() || cap.for_mirror || cap.pooled || ledger.is_held_by_a_team(leaf));
         let is_usable = !(ledger.is_provisional(leaf) || ledger.caps().is_revoked(leaf));
         // A repeated command names its leaves again.
         if is_reader && is_usable && !cap.may_have_served() && !self.is_contended(leaf) {

@@ -201,9 +201,14 @@ impl Replica {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let state = self.raft.metrics().borrow_watched().state;
+        // Read together, or a deposed leader could claim its successor's term.
+        let (state, term) = {
+            let metrics = self.raft.metrics();
+            let now = metrics.borrow_watched();
+            (now.state, now.current_term)
+        };
         // Raft calls it the leader until it has stored its next vote, which a hung disk prevents.
-        let has_handed_over = state.is_leader() && *self.handing_over.lock() == Some(self.term());
+        let has_handed_over = state.is_leader() && *self.handing_over.lock() == Some(term);
         let leader = match has_handed_over {
             true => self.detector.lock().leader().filter(|it| *it != self.members.me()),
             false => self.leader.borrow().map(|leader| leader.device),
@@ -221,14 +226,14 @@ impl Replica {
                        replaced, name it in `countdown grantor add`";
         let voters = self.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
         let difference = self.core.digests.trouble();
-        let stalled = role == Role::Leader && *self.stalled.lock() == Some(self.term());
+        let stalled = role == Role::Leader && *self.stalled.lock() == Some(term);
         ReplicaStatus {
             release: countdown_model::Release::THIS,
             format: Some(self.core.applied().format),
             newest_format: countdown_ledger::FORMAT,
             required: self.core.required.borrow().0,
             role,
-            term: self.term(),
+            term,
             applied: *self.core.position.borrow(),
             leader: leader.filter(|_| in_majority),
             voters,

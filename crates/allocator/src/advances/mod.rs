@@ -22,8 +22,8 @@ use crate::draft::Draft;
 
 use seals::{Keys, book_claims};
 
-/// Credit outlasts this many ticks without use, which is as long as a peer keeps a leaf's terms.
-const IDLE_TICKS: u8 = 20;
+/// Credit outlasts this many ticks without use, so that all of an idle leaf's units are back in 10 s.
+const IDLE_TICKS: u8 = 8;
 
 /// A share's first run is enrolled after this many requests for units, less one for each tick. Until
 /// then it has no credit, so a group that is seldom read forfeits nothing when it loses power.

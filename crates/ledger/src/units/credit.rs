@@ -24,6 +24,10 @@ pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item
 }
 
 impl Ledger {
+    pub fn serves_on_demand(&self, run: Slot, share: ShareId) -> bool {
+        self.on_demand.by_peer.contains(&(self.runs[run].device, share))
+    }
+
     /// The credit of `leaf`, if that is the present leader's.
     pub fn own_credit(&self, leaf: Slot) -> Option<u64> {
         self.caps.get(leaf)?.credit().filter(|it| it.epoch == self.epoch()).map(|it| it.units)

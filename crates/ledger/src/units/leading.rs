@@ -50,8 +50,9 @@ impl Ledger {
         within(&self.credits.enrolled, share, self.epoch()).next().is_some()
     }
 
-    pub fn serves_on_demand(&self, run: Slot, share: ShareId) -> bool {
-        self.on_demand.by_peer.contains(&(self.runs[run].device, share))
+    /// A team's capability is never read itself. Its members draw leaves from it.
+    pub fn is_held_by_a_team(&self, cap: Slot) -> bool {
+        self.teams.is_team(self.caps[cap].holder)
     }
 
     /// The capabilities that a request with this `result` has issued, renewed or confirmed, unless
