@@ -1,0 +1,23 @@
+# A disk cache that is smaller than the memory makes a reader pay again
+
+Area: gateway. State: open.
+
+## Found by
+
+An independent tester of [the device's cache](../one-cache-for-a-device.md).
+
+## How it showed
+
+A gateway with 256 MiB of memory and `--disk-cache 16MiB` gave a file of 48 MiB three times, for 144 units. Release 0.7 spent 48.
+
+## Cause
+
+A block that was read to the end leaves the memory at once, but `spill_to` lets the disk remember only as many as `--disk-cache` allows. By the code, a home on tmpfs in a container has those sizes by default: an eighth of the limit for the disk, and a quarter for the memory.
+
+## Fix
+
+None. Blocks should leave early only if the disk may hold as much as the memory. Give `--disk-cache` at least `--cache-mib`, or 0.
+
+## Test
+
+`scripts/known-bugs/assorted/small-disk-cache-pays-again.py` is expected to fail.
