@@ -1,6 +1,6 @@
 # A private job delivers the half frame of a killed helper
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A dying process closes its files before its parent can see that it has ended. A 
 
 ## Fix
 
-None.
+While a file was open at the last look, and a leftover that may have written it is exiting, `run` waits for that one's end before it judges. Then 0 of 64 jobs delivered, beside 11 of 32 without the fix. A leftover that the kernel never lets end now holds `run` until a signal.
 
 ## Test
 
-`scripts/known-bugs/writes/killed-helper-delivers-half.py` is expected to fail.
+`a_helper_that_is_killed_amid_its_file_fails_a_private_job` in `tests/cli/run_output.rs`. Without the fix it failed in 4 of 6 runs.

@@ -30,6 +30,8 @@ const COUNTERS: usize = 128;
 const NAME_BYTES: usize = 15;
 /// The kernel reads this much of a script's first line.
 const FIRST_LINE_BYTES: u64 = 256;
+/// The kernel's `PF_EXITING`, among a thread's flags.
+const EXITING: u32 = 4;
 
 /// Makes this process the parent of every orphan among its descendants. So it has a child for as
 /// long as any of them runs.
@@ -102,6 +104,13 @@ impl Stragglers {
             history.require_no_failed_writer(&orphans, files != seen)?;
             let all_open = files.open();
             let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
+            // A killed writer's files close before its end can be seen, and much earlier if it takes a
+            // private view with it. So the last look stands until then.
+            let may_be_one = |it: &&Child| !history.idle.contains(&it.id) && is_ending(&it.folder);
+            if history.open.is_some() && running.iter().any(may_be_one) {
+                tokio::time::timeout(LOOK_INTERVAL, self.child_ended.recv()).await.ok();
+                continue;
+            }
             let (helping, writers): (Vec<&Child>, Vec<_>) =
                 running.into_iter().partition(|it| helpers.iter().any(|helper| it.runs(helper)));
             history.note(&helping, &writers, &all_open, files != seen);
@@ -259,6 +268,17 @@ fn uses(process: &Path, files: &[&PathBuf]) -> Option<bool> {
         |line: &&[u8]| matches!(line.split(|it| *it == b' ').nth(1), Some([_, b'w', _, b's']));
     let mut mapped = maps.split(|it| *it == b'\n').filter(writes_through).map(OsStr::from_bytes);
     Some(has_open || mapped.any(|it| is_one(it.as_ref())))
+}
+
+/// Whether every thread of a `process` in `/proc` has begun to exit.
+fn is_ending(process: &Path) -> bool {
+    let flags = |thread: fs::DirEntry| {
+        let stat = fs::read(thread.path().join("stat")).ok()?;
+        String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(6)?.parse::<u32>().ok()
+    };
+    let threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
+    let flags = Vec::from_iter(threads.filter_map(flags));
+    !flags.is_empty() && flags.iter().all(|it| it & EXITING != 0)
 }
 
 /// `/proc` may belong to an outer namespace, whose ids differ from those that `wait` takes.

@@ -94,6 +94,32 @@ fn a_leftover_writer_that_is_killed_amid_its_file_fails_the_job() {
 }
 
 #[test]
+fn a_helper_that_is_killed_amid_its_file_fails_a_private_job() {
+    if !crate::run::has_namespaces() {
+        return;
+    }
+    let node = Node::new();
+    let node = Node { run: format!("{} --at show --private --helper sleep", node.run), ..node };
+    // `run` opens each orphan's `io` at its next look, so by the second it has seen the open file.
+    // The helper dies last, and so has the view to take down.
+    let script = format!(
+        "sleep 600 > half & helper=$!
+        until [ -e half ]; do sleep 0.05; done
+        ({OUTLIVE}
+        for _ in 1 2; do
+            orphan=$(sleep 600 > /dev/null & echo $!); orphans+=\" $orphan\"
+            until ls -l /proc/$PPID/fd | grep /$orphan/io; do kill -0 $PPID || break; sleep 0.05; done
+        done
+        kill $orphans; exec kill -KILL $helper) &"
+    );
+    for _ in 0..4 {
+        let ran = node.run("unshare -Urm", &script);
+        assert!(ran.code == 1 && ran.stderr.contains("is kept"), "{ran:?}");
+        assert_eq!(node.delivered("half"), None);
+    }
+}
+
+#[test]
 fn delivered_output_is_deleted_even_if_read_only_but_a_disk_inside_it_keeps_its_files() {
     let node = Node::new();
     let unprivileged = "unshare -Urm setpriv --bounding-set -dac_override --inh-caps -dac_override";
