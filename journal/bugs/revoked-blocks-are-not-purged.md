@@ -8,7 +8,7 @@ An independent tester of [the device's cache](../one-cache-for-a-device.md).
 
 ## How it showed
 
-The blocks that only a revoked capability had read stayed in `cache/blocks`. Another job under `run` could open them, and got only ciphertext. The goals were a purge within ten minutes, and a cache that a job cannot open.
+The blocks that only a revoked capability had read were still in `cache/blocks` after 620 s, though its gateway ran on. Another job under `run` could open them, and got only ciphertext. The goals were a purge within ten minutes, and a cache that a job cannot open.
 
 ## Cause
 
