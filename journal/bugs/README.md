@@ -94,8 +94,10 @@ Those are model-labelled.
 
 - [A bound file of a following mount goes stale](bound-file-goes-stale.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
+- [A mount stops sharing blocks once their folder is deleted](deleted-cache-folder-ends-sharing.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
 - [A job that changes to another user cannot write its output](job-of-another-user-cannot-write.md)
+- [A revoked job's blocks stay on the disk, encrypted](revoked-blocks-are-not-purged.md)
 - [A suspended mount holds its callers](suspended-mount-holds-its-callers.md)
 - [`run` delivers half a file if the job hides its writer's failure](unseen-failure-delivers-half.md)
 - [`MAP_POPULATE` of a refused file hangs if the mount may not signal the program](unsignalled-mapping-hangs.md)
@@ -103,10 +105,13 @@ Those are model-labelled.
 ### The gateway
 
 - [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
+- [Damage to the device's cache costs units for blocks that fit the memory](damaged-cache-pays-again.md)
+- [A reader with few descriptors pays again for partly read blocks](few-descriptors-pay-again.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
 - [rclone is refused a large file that has changed, unless it uses one stream](rclone-cannot-split-a-changed-file.md)
 - [`rclone sync --checksum` keeps an old frame, and says nothing](rclone-checksum-keeps-a-retake.md)
 - [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
+- [A disk cache that is smaller than the memory makes a reader pay again](small-disk-cache-pays-again.md)
 
 ### Python
 
@@ -122,6 +127,8 @@ Those are model-labelled.
 - [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
 - [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
+- [A private job that deletes a folder and makes it again succeeds, and the old files stay](private-job-empties-a-folder-unseen.md)
+- [A private job that touches its scene's folder delivers nothing](private-job-is-refused-its-frames.md)
 - [A rename brings back a file that a colleague has deleted](rename-undoes-a-deletion.md)
 - [The repeat of a killed `submit` brings back a deleted file](repeated-submit-undoes-a-deletion.md)
 - [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
@@ -321,6 +328,7 @@ Those are model-labelled.
 - [A grantor that was cut off handed out dead routes](cut-off-grantor-gives-dead-routes.md)
 - [A grantor that was cut off handed out an old version](cut-off-grantor-gives-old-version.md)
 - [Each cut slowed the answer to the next](cuts-slow-the-next-election.md)
+- [A deposed leader's status can show it leading its successor's term](deposed-leader-shows-the-next-term.md)
 - [A grantor that has yet to replay its log can be elected](emptied-grantor-leads-and-stalls.md)
 - [One member's flood of revocations stopped all commands, and its own removal](flooder-cannot-be-removed.md)
 - [A restarted follower can be elected while it catches up](follower-elected-while-catching-up.md)
@@ -1223,6 +1231,7 @@ Those are model-labelled.
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
 - [An heir never settled a lost receiver's retake](heir-never-settles-a-lost-receivers-retake.md)
 - [A `.nfs...` name fails a `put`](hidden-name-fails-a-put.md)
+- [A private job delivers the half frame of a killed helper](killed-helper-delivers-half.md)
 - [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
 - [A late packet published a file that was taken back](late-packet-publishes-a-taken-back-file.md)
