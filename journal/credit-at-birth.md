@@ -23,7 +23,7 @@ Before, units added a commit, a following capability's routes up to another sync
 - It is there from the entry that makes the leaf usable: its issue, confirmation or renewal.
 - Any near, enrolled peer is answered from it, at a home too.
 - It is at most half of what the count has left, together with all that peers hold.
-- It ends with a reserve, drains at a home with an ample count, and returns after 20 idle seconds.
+- It ends with a reserve, drains at a home with an ample count, and returns when it is idle.
 
 The threshold of 256 units, the second request, and a new leaf's first moves through the log are gone. None of the four ways to get units went: a busy home still needs resting units and reserves, and a distant peer the log.
 
@@ -56,7 +56,7 @@ All of a small count as credit was rejected on paper. The last burst of an exact
 
 Two more showed after the figures below were taken:
 
-- **Credit could idle for 20 s.** The independent fault check failed five runs of six, as it expects all of an idle leaf's units back in 10 s. Credit now idles for 8 s, and the check is unchanged.
+- **Credit could idle for 20 s.** The independent fault check failed five runs of six, as it expects all of an idle leaf's units back in 10 s. Credit now idles for 8 s, and those five seeds pass with the check unchanged. That is not yet 10 s in every case: two of the budget's random histories still find 48 units out at 11 s, so they keep their look at 24. By reading, a line's own return renews its leaf's credit.
 - **Every new record that is not pooled is a reader.** A team's capability got 48 units that nobody could spend, and the simulation saw them forfeited. It now gets none.
 
 ## Figures
@@ -89,3 +89,19 @@ The slowest 1% of `short-jobs` spent 5.2 ms on the delegation, 2.0 on routes, 1.
 - **The cold start at full size is untouched** but for one question less for each pair of a mirror and its source. Its capabilities are made in bulk, and its first refills still go through the log.
 
 Commands beyond the 18th in flight are now spaced out, where they waited for a slot. With syncs of 20 ms the p99 of all reads was 43 ms before that, in one run, and 39 in three after.
+
+## The independent fault check
+
+Runs of 75 s on release builds, each on four cores.
+
+| Seed | Profile | On 198bfacb | After the two changes above, and one to `status` | Worst leak |
+|---|---|---|---|---|
+| 2101 | `credit` | Credit still out; [two leaders in `status`](bugs/deposed-leader-shows-the-next-term.md) | Passed | 51 |
+| 2102 | `together` | Credit still out | Passed | 12 |
+| 2103 | `whole` | Passed | Not run | 49 |
+| 2104 | `follow` | Credit still out; 2 of 72 calm first reads late, at a load of 77 | Passed | 41 |
+| 2105 | `on-demand` | Credit still out | Passed | 48 |
+| 2106 | `resting` | Credit still out | Passed | 30 |
+| 2107 | The studio's | Passed | Not run | 27 |
+
+The two late first reads were not traced. The controls with planted bugs were not played.

@@ -22,7 +22,7 @@ use crate::draft::Draft;
 
 use seals::{Keys, book_claims};
 
-/// Credit outlasts this many ticks without use, so that all of an idle leaf's units are back in 10 s.
+/// Credit outlasts this many ticks without a report on its leaf. See journal/credit-at-birth.md.
 const IDLE_TICKS: u8 = 8;
 
 /// A share's first run is enrolled after this many requests for units, less one for each tick. Until

@@ -196,7 +196,7 @@ fn a_share_that_is_seldom_read_has_no_credit() {
 #[test]
 fn a_heartbeat_keeps_a_run_enrolled_with_no_commit_and_idle_credit_still_returns() {
     let (mut world, cap, [mut peer, _]) = busy();
-    for tick in 1..=21 {
+    for tick in 1..=9 {
         assert_eq!(world.units(cap), [952, 48, 0, 0], "before tick {tick}");
         let heartbeat = peer.batch(Vec::new());
         world.tell(&mut peer, &heartbeat);
