@@ -49,7 +49,8 @@ impl Turn {
         }
         let (file, (_heartbeat, ended)) = (Arc::new(file), mpsc::channel());
         let touched = file.clone();
-        thread::Builder::new().name("turn".into()).spawn(move || {
+        // With no thread to spare, the turn is held all the same. Waiters then give up after their patience.
+        _ = thread::Builder::new().name("turn".into()).spawn(move || {
             let mut is_marked = false;
             while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
                 if touch(&touched).is_err() {
@@ -57,7 +58,7 @@ impl Turn {
                     mark(&touched, is_marked);
                 }
             }
-        })?;
+        });
         touch(&file).ok();
         Ok(Self { file, _heartbeat })
     }

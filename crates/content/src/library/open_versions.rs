@@ -83,7 +83,7 @@ impl Library {
         let version = Arc::new(StoredVersion::open(share_dir, key.root)?);
         VERSIONS.insert(key, version.clone());
         static CLOSER: Once = Once::new();
-        CLOSER.call_once(|| drop(std::thread::spawn(close_idle_files)));
+        CLOSER.call_once(|| drop(std::thread::Builder::new().spawn(close_idle_files)));
         Ok(version)
     }
 
