@@ -147,20 +147,67 @@ def first_read(bench: Bench) -> Figures:
 
 def too_fast(bench: Bench) -> Figures:
     """A job that is 150 ms from the grantors asks for 800 reads a second, beside an idle mirror.
-    It then does as it is told."""
+    Its issuer then does as the job is told."""
     _, group = bench.studio_and_cloud(150)
     group.share("reel", 8, 1)
     group.mirror("reel", group.peers("cloud", 1))
-    reads = group.job("node", group.grant("reel", "node"), "reel", "800/s", 10, 4).reads()
+    cap = group.grant("reel", "node")
+    reads = group.job("node", cap, "reel", "800/s", 10, 4).reads()
     refusals = [it.outcome for it in reads if it.outcome != "ok"]
     yield Figure("refused", len(refusals), at_least=1)
-    yield Figure("of them blamed on the mirror", sum("round trip" not in it for it in refusals), 0)
-    parent = group.grant("reel", "node")
-    words = ["delegate", parent, "--to", "node", "--pooled", "--reads", "1m"]
-    caps = [group.run("node", *words) for _ in range(4)]
-    jobs = [group.job("node", cap, "reel", "200/s", 12, 4) for cap in caps]
-    late = [read.due - job.began for job in jobs for read in job.reads() if late_percent([read])]
-    yield Figure("seconds until four children keep up", max(late, default=0), at_most=2)
+    yield Figure("of them with no cure", sum("--windows" not in it for it in refusals), 0)
+    for windows in [4, 8]:
+        cap = group.grant("reel", "node")
+        group.run("admin", "top-up", cap, "--windows", windows - 1)
+        job = group.job("node", cap, "reel", "800/s", 12, 4)
+        late = [read.due - job.began for read in job.reads() if late_percent([read])]
+        yield Figure(f"seconds until {windows} windows keep up", max(late, default=0), at_most=2)
+        yield Figure("p99 ms then", percentile(job.reads(6), 0.99), at_most=50)
+
+
+def restart(bench: Bench, grantors_ms: int, readers_ms: int) -> Figures:
+    """Each of three mirrors is stopped and started in turn, under light, busy and long reads."""
+    network = Network(bench.folder, ["studio", "mirrors", "farm"], "cubic")
+    network.join("studio", "mirrors", grantors_ms)
+    network.join("studio", "farm", max(grantors_ms, readers_ms))
+    network.join("mirrors", "farm", readers_ms, 2000)
+    group = Group(bench.binary, bench.folder, network, ["studio"] * 3)
+    group.admit("node", "farm")
+    group.share("reel", 8, 2)
+    mirrors = group.peers("mirrors", 3)
+    group.mirror("reel", mirrors)
+    group.stop("admin")
+    kinds = {"light": ("10/s", 4, 9), "busy": ("150/s", 4, 3), "long": ("10/s", 256, 3)}
+    jobs = {
+        kind: [group.job("node", group.grant("reel", "node"), "reel", pace, 30, kib) for _ in range(n)]
+        for kind, (pace, kib, n) in kinds.items()
+    }
+    time.sleep(5)
+    began, stops = time.monotonic(), []
+    for mirror in mirrors:
+        stopped_at = time.monotonic()
+        group.stop(mirror)
+        stops.append(time.monotonic() - stopped_at)
+        group.start(mirror, "serve")
+        time.sleep(2.5)
+    ended = time.monotonic()
+    for kind, of_kind in jobs.items():
+        reads = [it for job in of_kind for it in job.reads() if began <= it.due < ended]
+        yield Figure(f"late {kind} reads", sum(bool(late_percent([it])) for it in reads), at_most=0)
+        yield Figure("slowest ms", max(it.ms for it in reads))
+    yield Figure("seconds of the slowest stop", max(stops))
+
+
+def restart_nearby(bench: Bench) -> Figures:
+    return restart(bench, 1, 1)
+
+
+def restart_far_from_grantors(bench: Bench) -> Figures:
+    return restart(bench, 150, 1)
+
+
+def restart_far_from_readers(bench: Bench) -> Figures:
+    return restart(bench, 1, 80)
 
 
 def far_leader(bench: Bench) -> Figures:
@@ -296,6 +343,9 @@ SCENARIOS: list[Callable[[Bench], Figures]] = [
     one_leaf,
     first_read,
     too_fast,
+    restart_nearby,
+    restart_far_from_grantors,
+    restart_far_from_readers,
     far_leader,
     loss,
     loss_without_bbr,

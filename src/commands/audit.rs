@@ -188,6 +188,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
     let units = match record.action {
         Granted | Delegated | ToppedUp | TakenBack | Renewed => Some(counted(record.units, unit)),
         LeavesAdded | LeavesTakenBack => Some(counted(record.units, "leaf")),
+        WindowsAdded => Some(counted(record.units, "window")),
         TeamAdded => Some(format!("up to {}", counted(record.units, "device"))),
         Invited | InvitationCancelled if record.units > 0 => Some(counted(record.units, "use")),
         MemberAdded | MemberRemoved | ManagerAdded | ManagerRemoved => {

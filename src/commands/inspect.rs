@@ -51,6 +51,8 @@ struct Described<'a> {
     pooled: bool,
     drawn: bool,
     leaves: u32,
+    windows: u32,
+    is_window: bool,
     #[serde(flatten)]
     units: Units,
     subtree_served: u64,
@@ -110,6 +112,7 @@ impl Show {
             ("leaf limit", number(cap.leaves.into())),
             ("worst leak", number(cap.worst_leak)),
         ];
+        rows.extend((cap.windows > 1).then(|| ("windows", number(cap.windows.into()))));
         if let Some(other) = cap.other_half {
             let kind = if cap.follows { "write" } else { "read" };
             let left = counted(client.show(other).await?.reads_left, kind);
@@ -161,6 +164,8 @@ impl<'a> From<&'a CapView> for Described<'a> {
             pooled: cap.pooled,
             drawn: cap.drawn,
             leaves: cap.leaves,
+            windows: cap.windows,
+            is_window: cap.is_window,
             units: cap.units,
             subtree_served: cap.subtree_served,
             subtree_outstanding: cap.subtree_outstanding,
@@ -176,14 +181,20 @@ fn scope_of(terms: &Terms) -> Scope {
     terms.scope.stated_as(kind).unwrap_or_else(|_| terms.scope.clone())
 }
 
-/// A member's leaf has no count but its team's.
+/// A member's leaf has no count but its team's, and a further window none but its parent's.
 fn own_count(cap: &CapView, units: u64) -> String {
-    if cap.drawn { "-".into() } else { number(units) }
+    if cap.drawn || cap.is_window { "-".into() } else { number(units) }
 }
 
 fn state(cap: &CapView) -> String {
     word(cap.state)
-        + if cap.pooled { ", pooled" } else { "" }
+        + if cap.is_window {
+            ", a window"
+        } else if cap.pooled {
+            ", pooled"
+        } else {
+            ""
+        }
         + &link(cap.label.as_deref())
         + if cap.follows { ", follows" } else { "" }
         + rights(Rights::of(cap.terms.root))

@@ -67,7 +67,7 @@ pub struct TopUp {
     /// The capability
     cap: String,
     /// How many reads to add
-    #[arg(long, value_name = "N", value_parser = count, required_unless_present_any = ["leaves", "writes"])]
+    #[arg(long, value_name = "N", value_parser = count, required_unless_present_any = ["leaves", "writes", "windows"])]
     reads: Option<u64>,
     /// How many writes to add, to a write or edit capability
     #[arg(long, value_name = "N", value_parser = count)]
@@ -75,6 +75,9 @@ pub struct TopUp {
     /// How many to add to its limit on leaves. Each can leak 64 more reads
     #[arg(long, value_name = "N", value_parser = small_count)]
     leaves: Option<u32>,
+    /// How many more windows a busy job may read through. Each takes a leaf
+    #[arg(long, value_name = "N", value_parser = small_count)]
+    windows: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -99,6 +102,9 @@ struct Wanted {
     /// Most live capabilities in its subtree, itself included; each can leak 64 reads [default: 16]
     #[arg(long, value_name = "N", value_parser = small_count)]
     leaves: Option<u32>,
+    /// Let a busy job far from the grantors read N times as fast. Each window takes a leaf [default: 1]
+    #[arg(long, value_name = "N", value_parser = small_count)]
+    windows: Option<u32>,
     /// Print files, bytes and reads, and issue nothing
     #[arg(long)]
     dry_run: bool,
@@ -128,8 +134,9 @@ impl Grant {
         link: AsLink,
     ) -> Self {
         let (to, writes, edit, dry_run, version, overwrite, may_be_made) = Default::default();
-        let (leaves, link) = (Some(1), Some(link));
-        let wanted = Wanted { to, reads, passes, writes, edit, paths, leaves, dry_run, link };
+        let (leaves, windows, link) = (Some(1), None, Some(link));
+        let wanted =
+            Wanted { to, reads, passes, writes, edit, paths, leaves, windows, dry_run, link };
         Self { share, version, follow, overwrite, wanted, may_be_made }
     }
 
@@ -415,7 +422,7 @@ impl TopUp {
             (None, None, reads) => client.top_up(cap, reads).await,
         };
         let mut halves = None;
-        if self.writes.is_some() || self.leaves.is_some() {
+        if self.writes.is_some() || self.leaves.or(self.windows).is_some() {
             let view = client.show(id).await?;
             halves = view.other_half.map(|it| if view.follows { [id, it] } else { [it, id] });
         }
@@ -441,6 +448,19 @@ impl TopUp {
             value["added_leaves"] = json!(leaves);
             added.push(counted(leaves.into(), "leaf"));
         }
+        if let Some(more) = self.windows {
+            let reading = halves.map_or(id, |[reading, _]| reading);
+            let result = client.add_windows(&[reading], more).await.map_err(failed);
+            match added.is_empty() {
+                true => result?,
+                false => result.with_context(|| format!("added only {}", added.join(" and ")))?,
+            }
+            if let Ok(view) = client.show(reading).await {
+                context.out.note(leak_of(view.windows));
+            }
+            value["added_windows"] = json!(more);
+            added.push(counted(more.into(), "window"));
+        }
         context.out.result(&value, format!("added {} to {id}", added.join(" and ")))
     }
 }
@@ -458,6 +478,11 @@ impl Wanted {
             return Err(Refusal::BadInput(why.into()));
         } else if self.edit && !has_reads && !self.dry_run {
             return Err(Refusal::BadInput("--edit needs --reads or --passes too".into()));
+        }
+        let most = self.leaves.unwrap_or(limits::DEFAULT_LEAVES).min(limits::WINDOWS);
+        if self.windows.is_some_and(|it| it > most || self.only_writes()) {
+            let why = format!("--windows is for reads, and within --leaves; give at most {most}");
+            return Err(Refusal::BadInput(why));
         }
         let asked = self.paths.read()?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
@@ -495,6 +520,10 @@ impl Wanted {
         let mut is_printed = false;
         let issued: Result<()> = Client::provisionally(async {
             let ids = send(issue.clone()).await?;
+            if let Some(windows @ 2..) = self.windows {
+                client.add_windows(&ids, windows - 1).await?;
+                out.note(leak_of(windows));
+            }
             match (&self.link, &ids[..]) {
                 (Some(link), [id]) => link.make(client, *id, issue.reads, out).await?,
                 _ => print_issued(&ids, &issue, out)?,
@@ -567,6 +596,14 @@ async fn require_feasible(client: &Client, parent: Option<CapId>, issue: &Issue)
         Err(Refusal::TooFewLeft { asked, free })?;
     }
     Ok(())
+}
+
+fn leak_of(windows: u32) -> String {
+    let leak = limits::WINDOW * u64::from(windows);
+    format!(
+        "with {windows} windows, a revoked job can get {leak} more reads, not {}",
+        limits::WINDOW
+    )
 }
 
 /// The result of `--dry-run`.

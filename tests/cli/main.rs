@@ -67,5 +67,6 @@ mod upgraded_folders;
 mod upgraded_homes;
 mod usage;
 mod watching;
+mod windows;
 mod withdrawn_files;
 mod writes;

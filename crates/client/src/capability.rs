@@ -23,9 +23,9 @@ use crate::handles::Handles;
 use crate::joint::Joint;
 use crate::listing::Listings;
 use crate::newest::Opened;
-use crate::peers::{Payer, Pool, Request, Stay};
+use crate::peers::{Payer, Pool, Request};
 use crate::queries;
-use crate::routes::{Reader, Route, RouteCache};
+use crate::routes::{Reader, Route, RouteCache, Stay};
 use crate::status::{LeafStatus, Subject};
 use crate::timing::{FETCH_LIMIT, OVERDUE, PROGRESS_LIMIT};
 
@@ -191,7 +191,7 @@ impl Capability {
 
     /// Allows up to `units` to be spent on asking a quicker copy for blocks that trickle.
     pub fn set_spare_units(&self, units: u64) {
-        self.pool().with(|scheduler, _| scheduler.set_spare_units(self.leaf(), units));
+        self.route_cache().windows.divide_spare_units(self.leaf(), Some(units));
     }
 
     /// A handle whose downloads share their bytes with a mirror's fetches for its readers.

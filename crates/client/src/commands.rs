@@ -321,6 +321,15 @@ impl Client {
         self.plain(Command::TopUpOfKind { cap, units: reads, leaves, writes: false }).await
     }
 
+    /// Lets each of `caps` be read through `more` windows, within its limit on leaves. A busy reader opens
+    /// them by itself, and each adds a window to what a revocation can leak.
+    pub async fn add_windows(&self, caps: &[CapId], more: u32) -> Result<(), Refusal> {
+        for caps in caps.chunks(countdown_model::limits::PAGE_ROWS) {
+            self.plain(Command::AddWindows { caps: caps.into(), more }).await?;
+        }
+        Ok(())
+    }
+
     /// Adds to a count of writes, and any `leaves` to its limit on leaves. Refused if the capability reads.
     pub async fn top_up_writes(
         &self,

@@ -68,6 +68,7 @@ mod teams;
 mod timing;
 mod upkeep;
 mod walk;
+mod windows;
 
 use countdown_model::Refusal;
 

@@ -203,8 +203,8 @@ impl Capability {
         }
     }
 
-    /// Has a peer other than those `ruled_out` serve `request`, under the present leaf and then under
-    /// each renewal that it meets.
+    /// Has a peer other than those `ruled_out` serve `request`, under a window of the present leaf and then
+    /// of each renewal that it meets.
     async fn serve<T>(
         &self,
         path: &SharePath,
@@ -216,7 +216,13 @@ impl Capability {
     ) -> Result<(T, PeerId), Refusal> {
         let mut leaf = self.leaf();
         loop {
-            let request = Request { cap: leaf, ..request.clone() };
+            let (windows, allowed) = (&self.route_cache().windows, route.table.routes.windows);
+            let window = match allowed {
+                ..=1 => None,
+                _ => Some(Box::pin(windows.take(leaf, allowed as usize)).await),
+            };
+            let cap = window.as_deref().copied().unwrap_or(leaf);
+            let request = Request { cap, ..request.clone() };
             if !ruled_out.is_empty() {
                 route = Arc::new(route.without(ruled_out));
             }
@@ -226,8 +232,12 @@ impl Capability {
                 Err(Refusal::Revoked) => drop(errand),
                 result => return result,
             }
-            leaf = Box::pin(self.leaf_status().successor_of(leaf)).await?.id;
-            self.route_cache().set_leaf(leaf);
+            if cap == leaf {
+                leaf = Box::pin(self.leaf_status().successor_of(leaf)).await?.id;
+                self.route_cache().set_leaf(leaf);
+            } else {
+                windows.on_revoked(cap);
+            }
             deadline = Instant::now() + PROGRESS_LIMIT;
             route = Box::pin(self.route_by(path, deadline)).await?;
         }

@@ -226,6 +226,12 @@ pub enum Command {
     },
     /// `Ok`. Turns older programs away, in place of any earlier requirement. For administrators.
     RequireRelease(crate::Release),
+    /// `Ok`. Lets each holder read through `more` windows, within its limit on leaves. For those who may
+    /// top up, and up to [`crate::limits::PAGE_ROWS`] capabilities.
+    AddWindows { caps: Vec<CapId>, more: u32 },
+    /// `Issued`: the pooled children that are the holder's further windows. It first makes any that are
+    /// allowed and missing.
+    OpenWindows { cap: CapId },
 }
 
 impl Command {

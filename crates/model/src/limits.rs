@@ -12,6 +12,8 @@ pub const RESTING: u64 = 48;
 pub const OPERATION_BYTES: u32 = 1 << 20;
 /// Limit on leaves of a capability whose issuer names none.
 pub const DEFAULT_LEAVES: u32 = 16;
+/// Most windows that one capability may be read through, its own included.
+pub const WINDOWS: u32 = 16;
 /// Most capabilities on the way from a root to a leaf, both included.
 pub const DEPTH: usize = 32;
 /// Largest count of one capability.

@@ -260,6 +260,10 @@ pub struct CapView {
     pub drawn: bool,
     /// The limit on leaves. For a team it is that of each member.
     pub leaves: u32,
+    /// How many windows its holder may read through, its own included.
+    pub windows: u32,
+    /// It is a further window of its parent.
+    pub is_window: bool,
     pub units: Units,
     /// The most that can still be served under it without a top-up, apart from its children.
     pub reads_left: u64,
@@ -630,6 +634,10 @@ pub enum AuditAction {
     ShutOut,
     /// Like `Delivered`, but some bytes were on their way when a reply was cut off.
     Unconfirmed,
+    /// `units` are how many more windows the holder may read through.
+    WindowsAdded,
+    /// The holder made a child of its capability into one of those.
+    WindowOpened,
 }
 
 /// Why a peer is not told the root of a version.

@@ -38,6 +38,8 @@ pub struct Routes {
     pub named: Option<Named>,
     /// If so, it names no later version.
     pub is_revoked: bool,
+    /// How many windows the device that asks may read through, the leaf's own included.
+    pub windows: u32,
     /// Running peers appointed to something in scope at, above or below the path asked about.
     /// A running publisher is always among them.
     pub mirrors: Vec<Mirror>,
@@ -94,6 +96,7 @@ struct Packed {
     published_unix_ms: u64,
     named: Option<Named>,
     is_revoked: bool,
+    windows: u32,
     scopes: Vec<Scope>,
     /// Each has the place of its scope, or `None` for that of the terms.
     mirrors: Vec<(Name, Endpoint, Option<usize>, Role, Bounds)>,
@@ -120,7 +123,17 @@ pub fn affinity(key: &[u8], peer: DeviceId) -> u64 {
 
 impl From<Routes> for Packed {
     fn from(
-        Routes { leaf, terms, published_unix_ms, named, is_revoked, mirrors, complete, wider }: Routes,
+        Routes {
+            leaf,
+            terms,
+            published_unix_ms,
+            named,
+            is_revoked,
+            windows,
+            mirrors,
+            complete,
+            wider,
+        }: Routes,
     ) -> Self {
         let (mut scopes, mut places) = (Vec::new(), HashMap::with_capacity(mirrors.len()));
         let mut place = |scope: Scope| {
@@ -133,7 +146,18 @@ impl From<Routes> for Packed {
             (name, endpoint, (scope != terms.scope).then(|| place(scope)), role, distance)
         };
         let mirrors = mirrors.into_iter().map(pack).collect();
-        Self { leaf, terms, published_unix_ms, named, is_revoked, scopes, mirrors, complete, wider }
+        Self {
+            leaf,
+            terms,
+            published_unix_ms,
+            named,
+            is_revoked,
+            windows,
+            scopes,
+            mirrors,
+            complete,
+            wider,
+        }
     }
 }
 
@@ -147,6 +171,7 @@ impl TryFrom<Packed> for Routes {
             published_unix_ms,
             named,
             is_revoked,
+            windows,
             scopes,
             mirrors,
             complete,
@@ -158,6 +183,16 @@ impl TryFrom<Packed> for Routes {
         };
         let mirrors = mirrors.into_iter().map(unpack).collect::<Option<_>>();
         let mirrors = mirrors.ok_or("a peer's scope is missing")?;
-        Ok(Self { leaf, terms, published_unix_ms, named, is_revoked, mirrors, complete, wider })
+        Ok(Self {
+            leaf,
+            terms,
+            published_unix_ms,
+            named,
+            is_revoked,
+            windows,
+            mirrors,
+            complete,
+            wider,
+        })
     }
 }

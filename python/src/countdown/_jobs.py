@@ -29,6 +29,7 @@ def delegate(
     writes: int | None = None,
     paths: str | Iterable[str] | None = None,
     leaves: int | None = None,
+    windows: int | None = None,
     pooled: bool = False,
     pin: bool = False,
     wait: bool = False,
@@ -42,7 +43,8 @@ def delegate(
     confirmed, the exit raises :class:`UnavailableError` and names the id.
     """
     device = Device.find(home, binary)
-    counts = {"reads": reads, "passes": passes, "writes": writes, "leaves": leaves}
+    counts = {"reads": reads, "passes": passes, "writes": writes}
+    counts |= {"leaves": leaves, "windows": windows}
     options = [f"--{name}={count}" for name, count in counts.items() if count is not None]
     if paths is not None:
         scope = [paths] if isinstance(paths, str) else list(paths)

@@ -451,6 +451,8 @@ mod tests {
                 pooled: false,
                 drawn: false,
                 is_low: false,
+                windows: 1,
+                is_window: false,
                 other_half: None,
                 portion: None,
                 leaves: 1,

@@ -10,7 +10,7 @@ use countdown_model::limits::WINDOW;
 use countdown_model::query::Role;
 use countdown_model::read::{Operation, RECOUNT};
 use countdown_model::refill::Terms;
-use countdown_model::{Refusal, RoundTrip, SharePath};
+use countdown_model::{CapId, Refusal, RoundTrip, SharePath};
 use countdown_scheduler::{Event, Fault, Manner, Outlook, PeerId, ReadId, Standing, Wanted};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
@@ -31,6 +31,8 @@ const MAX_SHORT_BYTES: u32 = 256 << 10;
 pub(crate) struct Errand<'a> {
     capability: &'a Capability,
     path: &'a SharePath,
+    /// The capability's leaf, or a further window of it.
+    window: CapId,
     route: Arc<Route>,
     ticket: Ticket<'a>,
     is_recount: bool,
@@ -87,6 +89,7 @@ impl<'a> Errand<'a> {
             capability,
             path,
             route,
+            window: request.cap,
             is_recount: matches!(request.operation, Operation::List { cursor: RECOUNT.., .. }),
             ticket: capability.pool().submit(wanted, request),
             asked_at,
@@ -255,13 +258,16 @@ impl<'a> Errand<'a> {
     }
 
     fn why_shed(&self) -> Refusal {
-        let leaf = self.capability.leaf();
-        Refusal::Unavailable(match self.schedule(|it, _, _| it.is_held_by_window(leaf)) {
-            true => format!(
-                "the capability gets at most {WINDOW} reads for each round trip to the grantors; \
-                 read in larger pieces, or divide the job with `countdown delegate --pooled`"
-            ),
-            false => "the serving peers are overloaded; read more slowly, or add mirrors".into(),
-        })
+        if !self.schedule(|it, _, _| it.is_held_by_window(self.window)) {
+            let cause = "the serving peers are overloaded; read more slowly, or add mirrors";
+            return Refusal::Unavailable(cause.into());
+        }
+        // The issuer may have done as it says.
+        self.capability.route_cache().refresh(&self.route.table, false, Instant::now());
+        Refusal::Unavailable(format!(
+            "each window of the capability gets at most {WINDOW} reads for each round trip to the \
+             grantors; read in larger pieces, or ask its issuer for `countdown top-up {} --windows N`",
+            self.capability.id()
+        ))
     }
 }

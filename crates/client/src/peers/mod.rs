@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use countdown_model::CapId;
 use countdown_model::group::Endpoint;
 use countdown_scheduler::{PeerId, ReadId, Wanted};
 use countdown_wire::Network;
 use parking_lot::Mutex;
-use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::Options;
@@ -32,9 +30,6 @@ pub struct Ticket<'a> {
     call: Arc<Call>,
     pub id: ReadId,
 }
-
-/// Releases a leaf's peers when it is dropped.
-pub struct Stay(pub Arc<Pool>, pub Arc<RwLock<CapId>>);
 
 impl Pool {
     pub fn new(network: Arc<dyn Network>, options: &Options) -> Self {
@@ -82,12 +77,5 @@ impl Drop for Pool {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         self.pool.with(|scheduler, now| scheduler.finish(self.id, now));
-    }
-}
-
-impl Drop for Stay {
-    fn drop(&mut self) {
-        let leaf = *self.1.read();
-        self.0.with(|scheduler, _| scheduler.release(leaf));
     }
 }

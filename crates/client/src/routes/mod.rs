@@ -21,8 +21,9 @@ use tokio::time::Instant;
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::drawing;
-use crate::peers::{Pool, Stay};
+use crate::peers::Pool;
 use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, RETRY, SECOND_OPINION};
+use crate::windows::Windows;
 
 const MAX_TABLES: usize = 1_024;
 
@@ -32,7 +33,8 @@ type Asking = Flight<Arc<Table>>;
 pub(crate) struct RouteCache {
     cap: CapId,
     /// As the latest answer has it. See [`Routes::leaf`].
-    leaf: Arc<RwLock<CapId>>,
+    leaf: RwLock<CapId>,
+    pub windows: Arc<Windows>,
     reader: Reader,
     group: Group,
     pool: Arc<Pool>,
@@ -40,6 +42,16 @@ pub(crate) struct RouteCache {
     /// Routes have been needed for a request, and not only for what they say.
     is_read_under: AtomicBool,
     slots: Mutex<Lru<SharePath, Slot>>,
+}
+
+/// Releases the leaf's peers when it is dropped.
+pub(crate) struct Stay(Arc<RouteCache>);
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        let windows = self.0.windows.all(self.0.leaf());
+        self.0.pool.with(|scheduler, _| windows.iter().for_each(|it| scheduler.release(*it)));
+    }
 }
 
 struct Slot {
@@ -58,7 +70,8 @@ impl RouteCache {
     pub fn new(cap: CapId, reader: Reader, group: Group, pool: Arc<Pool>) -> Arc<Self> {
         Arc::new(Self {
             cap,
-            leaf: Arc::new(cap.into()),
+            leaf: cap.into(),
+            windows: Windows::new(group.clone(), pool.clone()),
             reader,
             group,
             pool,
@@ -83,8 +96,8 @@ impl RouteCache {
         self.is_read_under.store(true, Relaxed);
     }
 
-    pub fn stay(&self) -> Arc<Stay> {
-        Arc::new(Stay(self.pool.clone(), self.leaf.clone()))
+    pub fn stay(self: &Arc<Self>) -> Arc<Stay> {
+        Arc::new(Stay(self.clone()))
     }
 
     /// The table that names every mirror of `path`.

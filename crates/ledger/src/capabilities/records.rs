@@ -54,6 +54,9 @@ impl Ledger {
         let new = self.caps.slot(id).expect("it was just made");
         self.hand_on_top_ups(slot, new);
         self.hand_on_bars(slot, new);
+        if let Some(&windows) = self.allowed_windows.0.get(&slot) {
+            self.allowed_windows.0.insert(new, windows);
+        }
         // Linked first, so that the old record is not collected as one that nothing replaced.
         self.renewals.add(old, id, call.by);
         self.links.hand_on(old, id);
@@ -186,6 +189,7 @@ impl Ledger {
             }
             self.set_issuer(slot, None);
             self.unpair(slot);
+            self.forget_windows(slot);
             self.topped_up_to.0.remove(&slot);
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));

@@ -247,7 +247,7 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
-    fn open_to_top_up(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
+    pub(crate) fn open_to_top_up(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
         if !self.is_issuer_side(by, slot) {
             let fault = "only the share's owners or the holder of an ancestor may top up; ask them";

@@ -7,3 +7,4 @@ pub(crate) mod issue;
 pub(crate) mod portals;
 pub(crate) mod receivers;
 pub(crate) mod renewing;
+pub(crate) mod windows;

@@ -28,9 +28,12 @@ impl Ledger {
         self.renew(call, id)
     }
 
-    /// How many live capabilities derive from `slot`, or from its other half.
+    /// How many live capabilities derive from `slot`, or from its other half. Its own further windows
+    /// do not count, as its holder opens them again.
     pub(crate) fn live_below(&self, slot: Slot) -> u64 {
-        self.with_other_half(slot).map(|it| self.caps[it].subtree().live.saturating_sub(1)).sum()
+        let own = |it| 1 + self.further_windows_of(it).count() as u64;
+        let below = |it: Slot| self.caps[it].subtree().live.saturating_sub(own(it));
+        self.with_other_half(slot).map(below).sum()
     }
 
     /// Revokes the capability, and issues one like it for the units that this frees.
@@ -70,6 +73,9 @@ impl Ledger {
         if !self.is_issuer_side(by, slot) && !self.devices[by].admin {
             let fault = "a holder cannot renew its own capability; ask its issuer";
             return Err(Refusal::Denied(fault.into()));
+        }
+        if let Some(leaf) = self.widened_by(slot).map(|it| self.caps.id(it)) {
+            return Err(Refusal::BadInput(format!("this is a window of {leaf}; renew that")));
         }
         self.require_not_provisional(slot)?;
         Ok(slot)

@@ -79,6 +79,7 @@ impl Ledger {
                 | Delivered
                 | Unconfirmed
                 | ShutOut
+                | AuditAction::WindowsAdded
         );
         let Some((id, issue)) = row.cap.filter(|_| !recurs) else {
             return self.drop_row(number);
@@ -125,6 +126,7 @@ impl Ledger {
                     Renewed | Revoked | ToppedUp | TakenBack | Allowed | Denied
                 )
                 || matches!(row.action, LeavesAdded | LeavesTakenBack | LimitedConnections)
+                || matches!(row.action, WindowsAdded | WindowOpened)
                 || matches!(row.action, AppointedOnDemand | GrantedFetches | Dismissed | ShutOut);
         let mentions = &mut self.turnover.mentions;
         for device in row.device.into_iter().chain([row.by]) {

@@ -144,6 +144,10 @@ ledger_of_parts! {
     34 => renewals: Renewals,
     /// For each half of an edit capability, the other.
     150 => other_halves: BySlot<Slot>,
+    /// Of the capabilities that may be read through more than one.
+    145 => allowed_windows: BySlot<u32>,
+    /// Each parent with a child that is a further window of it.
+    146 => further_windows: OrdSet<(Slot, Slot)>,
     41 => top_ups: TopUps,
     /// What each count had left right after its latest top-up. See `Ledger::is_low`.
     151 => topped_up_to: BySlot<u64>,

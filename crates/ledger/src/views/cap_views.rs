@@ -68,7 +68,7 @@ impl Ledger {
             true => self.may_draw_on(by, *slot),
             false => !self.caps.is_revoked(*slot) && self.drawn_from(*slot).is_none(),
         });
-        let usable = live.filter(|slot| !self.is_provisional(*slot));
+        let usable = live.filter(|it| !self.is_provisional(*it) && self.widened_by(*it).is_none());
         let mut page = page(usable.map(|slot| (slot.into(), self.cap_view(slot))));
         page.next = page.next.or_else(|| held.next().map(u64::from));
         page
@@ -207,6 +207,8 @@ impl Ledger {
             pooled: cap.pooled,
             drawn: self.drawn_from(slot).is_some(),
             leaves: self.stated_leaves(slot),
+            windows: self.windows_allowed(slot),
+            is_window: self.widened_by(slot).is_some(),
             units: cap.units(),
             reads_left: self.reads_left(slot),
             is_low: self.is_low(slot),

@@ -62,6 +62,7 @@ pub struct RouteTable {
     published_unix_ms: u64,
     named: Option<Named>,
     is_revoked: bool,
+    windows: u32,
     /// The device that asks keeps a full copy of some of the share.
     asker_has_copy: bool,
     /// Its holder asked, no peer has units of it, and its count would not miss a few.
@@ -130,6 +131,7 @@ impl Ledger {
             published_unix_ms,
             named,
             is_revoked: self.caps.is_revoked(slot),
+            windows: if holder == by { self.windows_allowed(slot) } else { 1 },
             asker_has_copy: share.appointments.contains_key(&by),
             may_refill_early: holder == by
                 && self.caps[slot].lines().is_empty()
@@ -217,13 +219,14 @@ impl RouteTable {
             complete = self.name(&copies, path, &mut answer) && named_all;
             wider = next.filter(|_| answer.omits_copies);
         }
-        let Self { terms, published_unix_ms, named, is_revoked, .. } = self;
+        let Self { terms, published_unix_ms, named, is_revoked, windows, .. } = self;
         Routes {
             leaf: self.cap,
             terms,
             published_unix_ms,
             named,
             is_revoked,
+            windows,
             mirrors: answer.mirrors,
             complete,
             wider,

@@ -79,6 +79,7 @@ impl Ledger {
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");
         ensure!(self.halves_agree(), "the halves of an edit capability disagree");
+        ensure!(self.windows_are_sound(), "a further window is no child of its reader's leaf");
         ensure!(self.top_ups_are_sound(), "a top-up is of no capability");
         let mut issued = self.issued_by_request.capabilities();
         ensure!(issued.all(|it| self.caps.get(it).is_some()), "a request issued no capability");

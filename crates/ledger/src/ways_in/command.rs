@@ -221,6 +221,8 @@ impl Ledger {
             Command::AddLeaves { cap, leaves, reads } => {
                 self.add_leaves(call, *cap, *leaves, *reads)
             }
+            Command::AddWindows { caps, more } => self.add_windows(call, caps, *more),
+            Command::OpenWindows { cap } => self.open_windows(call, *cap),
             Command::Renew { cap } => self.renew(call, *cap),
             Command::RenewAlone { cap } => self.renew_alone(call, *cap),
             Command::Revoke { cap } => self.revoke(call, *cap),

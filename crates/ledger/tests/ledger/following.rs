@@ -36,7 +36,7 @@ fn served_by(world: &World, peer: &str, cap: CapId) -> Vec<u64> {
     checked.map(|(number, _)| number).collect()
 }
 
-fn named(world: &World, cap: CapId) -> Vec<u64> {
+pub fn named(world: &World, cap: CapId) -> Vec<u64> {
     served_by(world, "p0", cap)
 }
 

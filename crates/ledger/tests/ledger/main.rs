@@ -45,6 +45,7 @@ mod teams;
 mod trail;
 mod versions;
 #[cfg(debug_assertions)]
+mod windows;
 mod work;
 mod world;
 mod writes;

@@ -174,6 +174,11 @@ impl<R: Clone> Scheduler<R> {
         self.leaves.entry(leaf).or_default().spare_units = units;
     }
 
+    /// What is left of those.
+    pub fn spare_units(&self, leaf: CapId) -> u64 {
+        self.leaves.get(&leaf).map_or(0, |it| it.spare_units)
+    }
+
     /// What fills the links to the peers that the leaf uses, and at most a second's worth of a thin one.
     pub fn depth(&self, leaf: CapId) -> Depth {
         let lanes = self.leaves.get(&leaf).into_iter().flat_map(|it| &it.lanes);

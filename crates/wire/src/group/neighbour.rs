@@ -113,6 +113,7 @@ mod tests {
             published_unix_ms: 0,
             named: None,
             is_revoked: false,
+            windows: 1,
             mirrors: Vec::new(),
             complete: true,
             wider: None,

@@ -1,0 +1,92 @@
+//! Several windows for one reader.
+
+use countdown_model::command::{Command, Done, Issue};
+use countdown_model::query::{Answer, CapState, Query};
+use countdown_model::{CapId, Outcome, Refusal};
+
+use crate::copies::publish;
+use crate::following::{follow, named};
+use crate::world::*;
+
+fn add(cap: CapId, more: u32) -> Command {
+    Command::AddWindows { caps: vec![cap], more }
+}
+
+fn open(world: &mut World, by: &str, cap: CapId) -> Vec<CapId> {
+    world.issued(by, Command::OpenWindows { cap })
+}
+
+#[test]
+fn only_the_issuer_adds_windows_and_one_revocation_ends_them_all() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 1_000);
+    assert_eq!(open(&mut world, "ann", cap), []);
+    assert_eq!(world.ask("ann", add(cap, 2)).unwrap_err().outcome(), Outcome::Denied);
+    world.ok("owner", add(cap, 2));
+    assert_eq!(world.ask("bob", Command::OpenWindows { cap }), Err(Refusal::NotYours));
+
+    let further = open(&mut world, "ann", cap);
+    assert_eq!((further.len(), open(&mut world, "ann", cap)), (2, further.clone()));
+    assert_eq!(world.show(cap).worst_leak, 3 * 64);
+    let Ok(Answer::Capabilities(held)) = world.query("ann", Query::Holdings { cursor: 0 }) else {
+        panic!("no holdings")
+    };
+    assert_eq!(held.rows.len(), 1);
+
+    further.iter().chain([&cap]).for_each(|it| world.fill_window(*it));
+    assert_eq!(world.show(cap).units.free, 1_000 - 3 * 64);
+    let receipt = world.revoke(cap);
+    assert_eq!((receipt.revoked, receipt.outstanding), (3, 3 * 64));
+    assert!(further.iter().all(|it| world.show(*it).state == CapState::Revoked));
+    assert_eq!(world.ask("ann", Command::OpenWindows { cap }), Err(Refusal::Revoked));
+}
+
+#[test]
+fn windows_stay_within_the_limit_on_leaves() {
+    let mut world = World::new();
+    let cap = world.issued("owner", grant(Issue { leaves: Some(3), ..issue(&["ann"], 100) }))[0];
+    assert_eq!(world.ask("owner", add(cap, 3)).unwrap_err().outcome(), Outcome::Denied);
+    world.ok("owner", add(cap, 2));
+    let child = world.delegate(cap, "bob", 1, true);
+    assert_eq!(open(&mut world, "ann", cap).len(), 1);
+    world.revoke(child);
+    assert_eq!(open(&mut world, "ann", cap).len(), 2);
+    assert_eq!(world.show(cap).worst_leak, 3 * 64);
+}
+
+#[test]
+fn a_renewal_keeps_the_number_of_windows_and_is_not_refused_for_them() {
+    let mut world = World::new();
+    let old = world.grant("ann", 100);
+    world.ok("owner", add(old, 1));
+    let window = open(&mut world, "ann", old)[0];
+    assert!(world.ask("owner", Command::Renew { cap: window }).is_err());
+    let Done::Renewed { cap, .. } = world.ok("owner", Command::RenewAlone { cap: old }) else {
+        panic!("not renewed")
+    };
+    assert_eq!(world.show(window).state, CapState::Revoked);
+    assert_eq!(open(&mut world, "ann", cap).len(), 1);
+}
+
+#[test]
+fn each_member_of_a_team_gets_the_windows_of_its_grant() {
+    let mut world = World::new();
+    world.add_crew();
+    let pool = world.grant_to_crew(500, 2);
+    world.ok("owner", add(pool, 1));
+    let leaf = world.leaf("bob", pool);
+    let further = open(&mut world, "bob", leaf);
+    assert_eq!(Vec::from_iter(further.iter().map(|it| world.show(*it).parent)), [Some(leaf)]);
+    assert_eq!(world.revoke(pool).revoked, 3);
+}
+
+#[test]
+fn a_late_window_reads_in_the_versions_of_its_parent_and_in_no_other() {
+    let mut world = World::new();
+    world.ok("owner", publish(2));
+    let cap = world.issued("owner", follow(issue(&["ann"], 100)))[0];
+    world.ok("owner", add(cap, 1));
+    world.ok("owner", publish(3));
+    let window = open(&mut world, "ann", cap)[0];
+    assert_eq!([cap, window].map(|it| named(&world, it)), [[2, 3]; 2]);
+}
