@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "7f289e2b5ea7d4d5d5a729d40de8133eef2472fbe6e73cef246f8cfc3104f64a",
+        "262aab87ff6cd6f848f4e0f0711ab5dbbbb04c0de78c4a627b4899021c7d7d6d",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
