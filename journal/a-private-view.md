@@ -17,9 +17,20 @@ Scenes name their files by fixed paths, such as `/show/sh010`, and render to `//
 
 The mount shows its files as writable in that case. An overlay takes its modes from below, and only root could write in a folder of `0555`.
 
+## What is output
+
+At first all of the upper folder was. So a lock, a `__pycache__` or a SQLite query beside the scene refused a job its frames, and `rm -r out && mkdir out` passed unseen.
+
+| Option | Why not, or why |
+|---|---|
+| Show only the write capability's paths as writable | Root ignores modes, and a job that cannot make its lock fails too |
+| Bind the writable folders over a read-only view | They must exist first, so `mkdir out` and `rm -r out` fail. A range of frames is no folder |
+| Deliver what the capability covers, and drop the rest | A frame in the wrong folder would be lost with exit 0 |
+| **Compare the upper folder with the input** | Kept. It drops only what is known to be no result, by its bytes or by its own word |
+
 ## Limits
 
-- An input that the job opens for writing is copied up whole, and counts as output. Its delivery is refused like any other file of someone else's.
-- A deleted input becomes a device file in the output, and the delivery fails.
+- An input that the job opens for writing is copied up whole. If it was changed, its delivery is refused like any other file of someone else's.
+- A log that a job leaves outside its write capability fails the delivery, as nothing tells it from a result.
 - A user other than root gets a user namespace, where other users' files show as `nobody`'s and `sudo` does not work.
 - Blender itself was not run.

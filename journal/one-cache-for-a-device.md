@@ -26,7 +26,19 @@ The proof of that byte has the hashes of the block's two halves. They do two job
 
 Keys and hashes are only in the memory of the processes that have paid. A revocation drops them with the rest of that reader's cache, and so does a kill or a power cut. What stays on the disk is ciphertext that nobody on the device can open without a new unit.
 
-The goal was to purge such bytes within ten minutes. **The files are not deleted by then**, since that would take a process that outlives the jobs, and a promise that rests on a clock. They go when they are the oldest.
+### The purge
+
+The goal was to delete such bytes within ten minutes. The first version did not, and a tester found them after 620 s. A farm mostly revokes a job after it has ended, when no reader is left to notice.
+
+| Option | Why not, or why |
+|---|---|
+| Only running readers purge | An idle node keeps its last job's blocks for good |
+| The last reader to end deletes all | Nothing lasts to the next job, and Python kills its gateways |
+| A service that asks the grantors about each block's capabilities | It polls for as long as any grant lives, and keeps all while it is cut off |
+| The local service that holds the blocks | Still not built. It would end only this bug of the tester's five. The others come from a disk that has a block's only copy, which a service would have too |
+| **A block goes 8 to 9 minutes after its last reader, by a process that ends with the last block** | Kept. It needs no network and no list of capabilities. A reader that learns of its revocation deletes its blocks at once |
+
+The price is that a node which pauses for ten minutes fetches its shot again, and that `strace -f` waits for that process. If a scheduler kills it with the job, the blocks stay until the device's next reader starts. No promise about access rests on it.
 
 Two things are not hidden. Someone who knows a file already can tell that the device has read it. And a program that uses the device's key by itself can read two bytes across the end of a block, and so open two cached blocks for one unit. Such a program is the holder, and could have kept the plain bytes when they came.
 
@@ -40,6 +52,7 @@ Two things are not hidden. Someone who knows a file already can tell that the de
 | Is slow | Nothing. Blocks are written in the background, and skipped if too many wait |
 | Hangs | 2 s once, and then it is passed by |
 | Loses a block that a reader has paid for | Nothing, as the reader has the file open |
+| Damages or hangs on one | A unit, out of the sixteenth. If that is used up, a read first waits until the disk has hung for a minute. Only a partly read block that outgrew the memory can then cost more |
 | Has a neighbour that was stopped in the middle of a fetch | 2 s for those blocks |
 
 ## The layout
@@ -48,13 +61,13 @@ Two things are not hidden. Someone who knows a file already can tell that the de
 |---|---|
 | One file of slots, found by hash | It is bounded by construction. But a neighbour's stream would overwrite a texture that a job has paid for, and `--passes` would run out. To pin slots takes thousands of locks on one inode, which Linux keeps in a list |
 | A file for each block, pinned by a hard link in a folder for each process | A killed process leaves its links, and Python ends every gateway with SIGKILL |
-| **A file for each block, pinned by keeping it open** | Kept. It also replaces the spill's slots and hashes. The price is a descriptor for each block, so a hard limit of 4,096 allows 2 GiB of partly read blocks |
+| **A file for each block, pinned by keeping it open** | Kept. Past an eighth of its descriptors a reader copies blocks into one file of its own. With a file for each of those too, a limit of 4,096 allowed only 2 GiB |
 
 Jobs that start together all miss together. The first takes a lock on one byte of a file, which ends with its process, and the others poll. A lock that waits could not be given up if its holder is stopped.
 
 Each writer appends to that same file, and whoever finds that an eighth of the room was added deletes the oldest down to seven eighths. So the bound needs no lock and no index. The smallest `--disk-cache` among the processes wins at its own sweeps.
 
-A block that was read to the end and is on the disk leaves the memory at once. If it is read again it comes back, for no unit.
+A block that was read to the end and is on the disk leaves the memory at once, if the kernel has it too or the sixteenth could pay for it again. If it is read again it comes back, for no unit.
 
 ## Figures
 
@@ -80,4 +93,4 @@ The price is that a stream which nobody reads again is written to the disk once.
 - On a link so slow that a block waits over 2 s, jobs stop waiting for each other, and fetch as they did before.
 - Forked Python workers share the bytes, but each still pays for a block.
 - Listings are still kept for each capability. A page depends on the capability's paths, so only equal grants could share one.
-- Nobody but its author has tried to get a wrong or unpaid byte out of it, and no real power cut was tried.
+- An independent tester got no wrong, unpaid or revoked byte out of it, with kills but with no real power cut.

@@ -24,6 +24,8 @@ pub const RELAY_FILE: &str = "relay.json";
 /// Set in the environment of a process that must not outlive the one that started it.
 /// With the value `stdin`, that parent holds the other end of stdin open.
 pub const END_WITH_PARENT: &str = "COUNTDOWN_END_WITH_PARENT";
+/// The hidden command that outlasts a reader, to delete its blocks.
+pub const PURGE_COMMAND: &str = "purge-cache";
 /// Where a process listens unless it is given an address.
 pub const LOOPBACK: &str = "127.0.0.1:0";
 /// All that a background process gets of its caller's environment, which may hold a job's secrets.

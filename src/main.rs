@@ -84,6 +84,10 @@ fn run(cli: Cli, out: Output) -> Result<()> {
         daemon::keep_descriptors_from_children();
         daemon::allow_all_files();
     }
+    if let commands::Command::PurgeCache(purge) = &cli.command {
+        // It needs neither a home nor a runtime's threads.
+        return purge.run();
+    }
     if cli.command.reads_blocks() {
         countdown_host::heap::keep_freed_memory();
         heap::split();

@@ -1,6 +1,6 @@
 # Damage to the device's cache costs units for blocks that fit the memory
 
-Area: gateway. State: open.
+Area: gateway. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A block that was read to the end leaves the memory at once, so the shared file i
 
 ## Fix
 
-None. It is the price of 32 jobs in 1 GiB.
+A block leaves the memory early only if the kernel's cache has it too, as in a mount, or if the sixteenth could pay for it again. So damage cannot use up a count.
 
 ## Test
 
-`scripts/known-bugs/assorted/damaged-cache-pays-again.py` is expected to fail.
+`a_file_that_fits_the_memory_is_paid_for_once_though_the_disk_is_small_or_damaged` in `crates/client/tests/client/device_cache.rs`.

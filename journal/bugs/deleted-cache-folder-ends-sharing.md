@@ -1,6 +1,6 @@
 # A mount stops sharing blocks once their folder is deleted
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The folder is made only when a reader starts.
 
 ## Fix
 
-None. Delete only the files, or start any reader.
+Before each block a reader looks whether its open files there still have names, and makes them again if not.
 
 ## Test
 
-`scripts/known-bugs/assorted/deleted-cache-folder-ends-sharing.py` is expected to fail.
+`sharing_goes_on_after_its_folder_was_deleted` in `crates/client/tests/client/device_cache.rs`.

@@ -1,6 +1,6 @@
 # A reader with few descriptors pays again for partly read blocks
 
-Area: gateway. State: open.
+Area: gateway. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Each block on the disk takes a descriptor, up to half of the hard limit. Release
 
 ## Fix
 
-None. Blocks beyond the descriptors could share one file. Raise the hard limit.
+A reader's own blocks share one file again. It keeps the device's files open only up to an eighth of its descriptors, and copies further blocks into that one.
 
 ## Test
 
-`scripts/known-bugs/assorted/few-descriptors-pay-again.py` is expected to fail.
+`one_pass_suffices_for_tiles_that_outnumber_the_descriptors` in `tests/cli/gateway.rs`.

@@ -22,7 +22,7 @@ A stall of 0.8 s had the same effect, since a late answer to `statfs` was taken 
 
 ## Fix
 
-Each block that is lost to a hung disk counts as a stake. Once none is left, a read that needs the disk waits for it, and only a revocation ends that wait. The stakes' log is on the same disk, so each process goes by its own.
+Each block that is lost to a hung disk counts as a stake. Once none is left, a read that needs the disk waits for it, until a revocation or until the disk has hung for a minute. The stakes' log is on the same disk, so each process goes by its own.
 
 ## Test
 

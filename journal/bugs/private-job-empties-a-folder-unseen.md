@@ -1,6 +1,6 @@
 # A private job that deletes a folder and makes it again succeeds, and the old files stay
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The overlay marks such a folder with an attribute, and leaves no device file for
 
 ## Fix
 
-None.
+`run` [sorts out the upper folder](../a-private-view.md#what-is-output) before it delivers. An input that such a folder hides fails the job by name.
 
 ## Test
 
-`scripts/known-bugs/writes/private-job-empties-a-folder-unseen.py` is expected to fail.
+`a_private_job_delivers_despite_locks_and_caches_but_never_drops_a_result_or_a_deletion` in `tests/cli/run_output.rs`.

@@ -1,6 +1,6 @@
 # A private job that touches its scene's folder delivers nothing
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Every input looks writable, and all of the overlay's upper folder counts as outp
 
 ## Fix
 
-None. Only what the write capability covers should be writable, and unchanged copies are no output. Delete the rest from the kept output, and `put` it.
+`run` [drops what is no result](../a-private-view.md#what-is-output): unchanged copies, emptied folders, and folders that declare themselves caches. Any other file outside the write capability still fails the delivery, and is kept.
 
 ## Test
 
-`scripts/known-bugs/writes/private-job-is-refused-its-frames.py` is expected to fail.
+`a_private_job_delivers_despite_locks_and_caches_but_never_drops_a_result_or_a_deletion` in `tests/cli/run_output.rs`.

@@ -1,6 +1,6 @@
 # A revoked job's blocks stay on the disk, encrypted
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Only a full cache deletes anything, and a job runs as the cache's user. A block'
 
 ## Fix
 
-None. A reader that learns of its revocation could delete the blocks that it has open, at the price of a fetch for its neighbours. Use `--disk-cache 0`, or delete the files.
+A block belongs to its last reader, and goes at that reader's revocation or under ten minutes after its end. [A process stays behind](../one-cache-for-a-device.md#the-purge) for that. Until then a job of the same user can still open the ciphertext.
 
 ## Test
 
-`scripts/known-bugs/assorted/revoked-blocks-are-not-purged.py` is expected to fail.
+`a_revocation_purges_the_blocks_that_the_job_was_the_last_to_pay_for` and `blocks_last_while_their_reader_runs_and_under_nine_minutes_longer` in `crates/client/tests/client/device_cache.rs`, and `a_job_leaves_a_process_behind_that_holds_nothing_of_it_and_purges_its_blocks` in `tests/cli/run.rs`.

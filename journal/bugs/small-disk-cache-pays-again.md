@@ -1,6 +1,6 @@
 # A disk cache that is smaller than the memory makes a reader pay again
 
-Area: gateway. State: open.
+Area: gateway. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A block that was read to the end leaves the memory at once, but `spill_to` lets 
 
 ## Fix
 
-None. Blocks should leave early only if the disk may hold as much as the memory. Give `--disk-cache` at least `--cache-mib`, or 0.
+Blocks leave the memory early only if the disk may hold as much as the memory.
 
 ## Test
 
-`scripts/known-bugs/assorted/small-disk-cache-pays-again.py` is expected to fail.
+`a_file_that_fits_the_memory_is_paid_for_once_though_the_disk_is_small_or_damaged` in `crates/client/tests/client/device_cache.rs`.

@@ -8,6 +8,7 @@ use countdown_client::BlockReader;
 use countdown_model::Refusal;
 use serde_json::json;
 
+use super::purge_cache;
 use crate::context::Context;
 use crate::lifetime::Lifetime;
 use crate::{daemon, input};
@@ -58,9 +59,11 @@ impl Caches {
     pub async fn start(&self, context: &Context, cap: &str) -> Result<BlockReader> {
         let capability = context.capability(cap).await?;
         let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
-        if self.disk_cache > 0
-            && let Err(error) = blocks.spill_to(&context.home.cache_dir(), self.disk_cache)
-        {
+        if self.disk_cache == 0 {
+            return Ok(blocks);
+        }
+        purge_cache::keep_running(&blocks, context.home.cache_dir());
+        if let Err(error) = blocks.spill_soon(context.home.cache_dir(), self.disk_cache).await {
             tracing::warn!("blocks are kept only in memory, as the home cannot be used: {error}");
         }
         Ok(blocks)

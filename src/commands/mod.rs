@@ -22,11 +22,13 @@ mod mirror;
 mod mount;
 mod on_demand;
 mod outbox;
+mod overlay;
 mod owners;
 mod passes;
 mod pinning;
 mod portal;
 mod prune;
+mod purge_cache;
 mod put;
 mod read;
 mod receive;
@@ -139,6 +141,9 @@ pub enum Command {
     /// Hold the folder of a Python program's delivery
     #[command(hide = true)]
     Batch(batch::Batch),
+    /// Delete the cached blocks that no reader needs any more, until none is left
+    #[command(hide = true, name = crate::daemon::PURGE_COMMAND)]
+    PurgeCache(purge_cache::PurgeCache),
     /// Serve a capability over HTTP on loopback, for any tool
     Gateway(gateway::Gateway),
     /// Show a capability as a read-only folder, for any tool
@@ -270,6 +275,7 @@ impl Command {
             Self::Receive(command) => command.run(context).await,
             Self::Gateway(command) => command.run(context).await,
             Self::Mount(command) => command.run(context).await,
+            Self::PurgeCache(command) => command.run(),
             Self::Unmount(command) => command.run(context),
             Self::Run(command) => command.run(context).await,
             Self::Caps(command) => command.run(context).await,

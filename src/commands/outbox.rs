@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, bail};
 use countdown_client::{Client, Delivered};
 use countdown_model::delivery::{Spelled, require_writable};
 use countdown_model::query::CapState;
-use countdown_model::{CapId, Refusal};
+use countdown_model::{CapId, Refusal, Scope};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 
 use super::put::{Manner, quoted, send};
@@ -25,6 +25,7 @@ const PRIVATE: u32 = 0o700;
 pub struct Outbox {
     client: Client,
     cap: CapId,
+    pub scope: Scope,
     /// As the user named it. An owner's own grant does not outlast the command.
     typed: String,
     /// What the folder stands for in the share.
@@ -62,6 +63,7 @@ impl Outbox {
         Ok(Self {
             client,
             cap,
+            scope,
             typed,
             to,
             shelter: shelter.keep(),
@@ -142,7 +144,7 @@ impl Drop for Outbox {
 
 /// Deletes all that it can of `path`, also where that is read-only, as a copy from the mount is.
 /// A link's target and a mounted disk are not the job's, and keep their files.
-fn remove(path: &Path) -> io::Result<()> {
+pub(super) fn remove(path: &Path) -> io::Result<()> {
     if !path.symlink_metadata()?.is_dir() {
         return fs::remove_file(path);
     }

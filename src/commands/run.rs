@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -22,6 +22,7 @@ use tokio::task::spawn_blocking;
 use super::gateway::Caches;
 use super::mount::{self, sought_outside};
 use super::outbox::Outbox;
+use super::overlay::{Layers, OverlayWork};
 use super::put::{Manner, Take, describe};
 use crate::context::Context;
 use crate::input::{self, shown};
@@ -71,9 +72,6 @@ pub struct Run {
 /// A folder that is removed when this is dropped. Never its contents, which would be the share's.
 struct Temporary(PathBuf);
 
-/// The folder that an overlay needs for itself, which is removed when this is dropped.
-struct OverlayWork(PathBuf);
-
 impl Run {
     pub async fn run(self, context: &Context) -> Result<()> {
         let expected = self.expect.as_deref().map(input::each_path).transpose()?;
@@ -103,8 +101,8 @@ impl Run {
         output: Option<Outbox>,
         signals: &mut Signals,
     ) -> Result<i32> {
-        let folder = output.as_ref().map(Outbox::folder);
-        let (status, refused) = self.run_on_mount(context, blocks, folder, signals).await?;
+        let (status, refused) =
+            self.run_on_mount(context, blocks, output.as_ref(), signals).await?;
         if let Some(note) = sought_outside(&refused) {
             context.out.note(note);
         }
@@ -135,7 +133,7 @@ impl Run {
         &self,
         context: &Context,
         blocks: BlockReader,
-        output: Option<&Path>,
+        output: Option<&Outbox>,
         signals: &mut Signals,
     ) -> Result<(Result<ExitStatus>, Refused)> {
         let mut temporary = None;
@@ -157,7 +155,14 @@ impl Run {
             .custom_flags(OFlags::PATH.bits() as i32)
             .open(point.path());
         let held = held.map_err(mount::failed("mount on", dir))?;
-        let status = self.run_command(point.path(), output, signals).await;
+        let mut status = self.run_command(point.path(), output.map(Outbox::folder), signals).await;
+        if let Some(output) = output.filter(|_| self.private)
+            && status.as_ref().is_ok_and(ExitStatus::success)
+        {
+            let (input, writable) = (point.path().into(), output.scope.clone());
+            let layers = Layers { input, output: output.folder().into(), writable };
+            status = spawn_blocking(move || layers.keep_results()).await?.and(status);
+        }
 
         let refused = refusals()?;
         let mut unmounted = Ok(None);
@@ -226,22 +231,6 @@ impl Run {
 
 fn code_of(signal: Signal) -> i32 {
     SIGNAL_CODES + signal.as_raw()
-}
-
-impl OverlayWork {
-    fn beside(output: &Path) -> Result<Self> {
-        let folder = output.with_file_name("work");
-        fs::create_dir(&folder).context("cannot make a temporary folder; set TMPDIR")?;
-        Ok(Self(folder))
-    }
-}
-
-impl Drop for OverlayWork {
-    fn drop(&mut self) {
-        // The kernel makes this one with no permissions.
-        fs::set_permissions(self.0.join("work"), PermissionsExt::from_mode(0o700)).ok();
-        fs::remove_dir_all(&self.0).ok();
-    }
 }
 
 impl Temporary {

@@ -13,12 +13,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use countdown_model::escape;
+use rustix::io::Errno;
 use rustix::process::{
     Pid, WaitId, WaitIdOptions, WaitOptions, getpid, set_child_subreaper, waitid, waitpid,
 };
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::open_files::{Files, still_open};
+use crate::daemon::PURGE_COMMAND;
 use crate::input::shown;
 
 /// Once the output has not changed for this long, the processes that remain are taken to stay.
@@ -142,6 +144,7 @@ impl Stragglers {
     fn reap(&mut self, command: Option<u32>) -> io::Result<Vec<Child>> {
         let mut orphans = children()?;
         orphans.retain(|it| !self.others.contains(&it.id) && Some(it.id) != command);
+        orphans.retain(|it| !it.purges_a_cache());
         for orphan in &mut orphans {
             let Some(id) = Pid::from_raw(orphan.id as i32) else { continue };
             if self.counters.len() < COUNTERS {
@@ -149,8 +152,10 @@ impl Stragglers {
                 self.counters.entry(orphan.id).or_insert_with(open);
             }
             let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-            if waitid(WaitId::Pid(id), peek)?.is_none() {
-                continue;
+            match waitid(WaitId::Pid(id), peek) {
+                // The task that started a purge may have reaped it.
+                Ok(None) | Err(Errno::CHILD) => continue,
+                ended => _ = ended?,
             }
             orphan.wrote_nothing = self.counters.remove(&orphan.id).flatten().is_some_and(|it| {
                 io::read_to_string(it).is_ok_and(|it| it.lines().any(|line| line == "wchar: 0"))
@@ -224,6 +229,12 @@ impl Child {
     fn runs(&self, program: &Path) -> bool {
         self.is_named_for(program)
             || self.script().is_some_and(|it| it.file_name() == program.file_name())
+    }
+
+    /// Whether it is what this process, or a reader that the job started, leaves behind by design.
+    fn purges_a_cache(&self) -> bool {
+        let words = fs::read(self.folder.join("cmdline")).unwrap_or_default();
+        words.split(|it| *it == 0).nth(1) == Some(PURGE_COMMAND.as_bytes())
     }
 
     fn is_named_for(&self, program: &Path) -> bool {

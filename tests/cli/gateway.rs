@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, skip, write};
 use crate::frozen_disk::{RemoteHome, unless_hung};
+use crate::true_copies::shell;
 
 /// A gateway for all of `reel`, run by `agent-1`.
 struct Gateway<'a> {
@@ -155,6 +156,22 @@ fn one_pass_suffices_for_tiles_that_outgrow_the_memory_while_the_home_stalls() {
     starts.by_ref().take(10).for_each(read);
     // Longer than a disk is waited for, if a read can do without it.
     home.stall_during(Duration::from_secs(10), || starts.for_each(read));
+}
+
+#[test]
+fn one_pass_suffices_for_tiles_that_outnumber_the_descriptors() {
+    const TILE: usize = 100_000;
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("texture", 48 * MIB)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --passes 1");
+    let process = cluster.agent(1).start(&format!("gateway {cap} --cache-mib 8"));
+    shell(&cluster, &format!("prlimit --nofile=64 --pid {}", process.pid()));
+    let (gateway, all) = (Gateway { cluster: &cluster, cap, process }, noise("texture", 48 * MIB));
+    for start in (0..96).map(|it| (47 - it % 48) * MIB + it / 48 * 5 * TILE) {
+        let range = format!("{start}-{}", start + TILE - 1);
+        let tile = gateway.get("texture", &["-r", &range, "-H", "Countdown-Resumes: by-hash"]);
+        assert!(tile.body == all[start..][..TILE], "{:?} at {start}", tile.outcome());
+    }
 }
 
 #[test]

@@ -378,3 +378,35 @@ fn a_job_pays_for_what_an_earlier_job_has_cached_and_a_revoked_one_gets_none_of_
     assert_eq!(fs::read(cluster.path("leaked")).unwrap(), b"");
     assert_eq!(cluster.admin().settled(&cap)["served"], 5);
 }
+
+#[test]
+fn a_job_leaves_a_process_behind_that_holds_nothing_of_it_and_purges_its_blocks() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 2 * MIB)]);
+    let cache = cluster.path("homes/agent-1/cache");
+    let first = cluster.agent(1).start(&format!("mount {} first --foreground", cluster.grant(99)));
+    shell(&cluster, "cmp first/f reel/f");
+    let cached = || fs::read_dir(cache.join("blocks")).unwrap().count() - 1;
+    eventually("the blocks are cached", || (cached() == 2).then_some(()));
+    let words = format!("purge-cache\0--detached\0{}\0", cache.canonicalize().unwrap().display());
+    let purge = eventually("a purge runs", || {
+        let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
+        processes
+            .find(|it| fs::read(it.join("cmdline")).is_ok_and(|it| it.ends_with(words.as_bytes())))
+    });
+    drop(first);
+    eventually("it has taken its turn, and has no file open", || {
+        let open = fs::read_dir(purge.join("fd")).unwrap().flatten();
+        let open = Vec::from_iter(open.flat_map(|it| it.path().read_link()));
+        let has_turn = open.iter().any(|it| it.to_string_lossy().starts_with("socket:"));
+        (has_turn && open.iter().all(|it| !it.starts_with(cluster.path("")))).then_some(())
+    });
+
+    // As if that had been ten minutes ago, and it woke now.
+    eventually("the blocks are purged", || {
+        shell(&cluster, "find homes/agent-1/cache -type f -exec touch -c -d '10 minutes ago' {} +");
+        let mut again = cluster.command(BINARY);
+        assert!(again.arg("purge-cache").arg(&cache).status().unwrap().success());
+        (cached() == 0).then_some(())
+    });
+}

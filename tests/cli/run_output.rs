@@ -16,10 +16,14 @@ struct Node {
 
 impl Node {
     fn new() -> Self {
+        Self::with(&[("plates/f", 9)], "")
+    }
+
+    fn with(files: &[(&str, usize)], writable: &str) -> Self {
         let cluster = Cluster::with(0, 1);
-        cluster.share(&[("plates/f", 9)]);
+        cluster.share(files);
         cluster.admin().ok("receive reel");
-        let writes = cluster.admin().ok("grant reel --to agent-1 --writes 999");
+        let writes = cluster.admin().ok(&format!("grant reel --to agent-1 --writes 999{writable}"));
         let reads = cluster.grant(999);
         fs::create_dir(cluster.path("tmp")).unwrap();
         Self {
@@ -178,4 +182,33 @@ fn what_a_private_job_writes_beside_its_scene_is_delivered_and_nothing_else() {
         let ran = node.run("", script);
         assert!(ran.code != 0 && plate() == before, "{script}: {ran:?}");
     }
+}
+
+#[test]
+fn a_private_job_delivers_despite_locks_and_caches_but_never_drops_a_result_or_a_deletion() {
+    if !crate::run::has_namespaces() {
+        return;
+    }
+    let node = Node::with(&[("plates/f", 100_000), ("old/deep/1", 9)], " --path out --path old");
+    let node = Node { run: format!("{} --at show --private", node.run), ..node };
+    let script = "touch plates/lock && rm plates/lock && : >> plates/f && : >> old/deep/1 &&
+        mkdir out plates/{__pycache__,tx} && touch plates/{__pycache__/a,tx/CACHEDIR.TAG} &&
+        ln plates/f out/linked && echo frame > out/1";
+    let ran = node.run("", script);
+    assert_eq!(ran.code, 0, "{ran:?}");
+    assert_eq!(node.delivered("out/1").unwrap(), "frame\n");
+    assert_eq!(node.cluster.path("reel/out/linked").metadata().unwrap().len(), 100_000);
+
+    let same_date = "cp -p plates/f out/f; printf other 1<> plates/f; touch -r out/f plates/f";
+    for (script, code, named) in [
+        ("touch plates/result", 4, "`plates/result`"),
+        (same_date, 4, "`plates/f`"),
+        ("rm -r old; mkdir -p old/deep", 2, "deleted its input `old/deep/1`"),
+        ("rm -r old/deep; touch old/deep", 2, "deleted its input `old/deep`"),
+        ("rm plates/f", 2, "deleted its input `plates/f`"),
+    ] {
+        let ran = node.run("", &format!("mkdir -p out; {script}; touch out/2"));
+        assert!(ran.code == code && ran.stderr.contains(named), "{script}: {ran:?}");
+    }
+    assert!(node.delivered("out/2").is_none());
 }

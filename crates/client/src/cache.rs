@@ -75,6 +75,14 @@ impl<K: Hash + Eq, V: Clone, Fetched> Weighted<K, V, Fetched> {
         Some((key, value))
     }
 
+    pub fn len(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub fn max_weight(&self) -> usize {
+        self.max_weight
+    }
+
     pub fn clear(&mut self) {
         self.ready.clear();
         self.weight = 0;

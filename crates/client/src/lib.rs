@@ -91,7 +91,9 @@ pub use listed::Listed;
 pub use names::Meant;
 pub use options::{Exchange, Observer, Options};
 pub use pages::{FileOrPage, FolderPage, PageCursor, Reached};
-pub use pipeline::{BlockReader, Evicted, Loan, OpenFile, count_with_parts};
+pub use pipeline::{
+    BlockReader, Evicted, Loan, OpenFile, PURGE_INTERVAL, count_with_parts, purge_unused_blocks,
+};
 pub use portal::LinkSecret;
 pub use put::{Change, Delivered, Edit, Put, Submission, WorkingCopy};
 pub use raw::RawPeer;

@@ -147,7 +147,7 @@ impl PartsRecord {
         let Ok(turn) = self.catching_up.clone().try_lock_owned() else { return };
         let record = self.clone();
         tokio::spawn(async move {
-            record.catch_up(Need::Required).await;
+            record.catch_up(Need::Background).await;
             drop(turn);
         });
     }

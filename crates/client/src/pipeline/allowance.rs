@@ -121,10 +121,10 @@ impl Allowance {
         is_taken
     }
 
-    /// Whether a stake is left for a block that a hung disk should have kept. The log is on that disk,
-    /// so this goes by the process's own.
-    pub fn may_lose_a_block(&self) -> bool {
-        self.staked < self.most(Stake::Repeat)
+    /// The stakes that are left for blocks that the disk loses. The log is on that disk, so this goes by
+    /// the process's own.
+    pub fn losable_blocks(&self) -> u64 {
+        self.most(Stake::Repeat).saturating_sub(self.staked)
     }
 
     pub fn on_block_lost(&mut self) {

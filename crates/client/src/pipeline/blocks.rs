@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -14,7 +14,7 @@ use countdown_model::refill::Terms;
 use countdown_model::{Outcome, Refusal, SharePath};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 use super::allowance::{Allowance, Guessed, Stake};
@@ -22,7 +22,7 @@ use super::device_cache::{DeviceCache, Found, MIN_SHARED_BYTES, OnDisk, Place};
 use super::forecast::{Forecast, Limits};
 use super::memory::{Memory, Room};
 use super::parts::{self, LONG_BYTES, Parts};
-use super::spill::{Slot, Spill};
+use super::spill::{self, Slot, Spill};
 use super::stake_log::StakeLog;
 use super::store::{Block, Evicted, Held, Key, Origin, RECENT_BYTES, Store, in_block};
 use crate::cache::{Flight, launch};
@@ -54,6 +54,7 @@ struct Inner {
     store: Mutex<Store>,
     forecast: Mutex<Forecast>,
     device: OnceLock<Arc<DeviceCache>>,
+    device_uses: Arc<Notify>,
     /// Blocks are shared only once these are known.
     terms: OnceLock<Terms>,
 }
@@ -129,6 +130,7 @@ impl BlockReader {
             store: Mutex::new(Store::new(Allowance::new(log))),
             forecast: Mutex::new(Forecast::new()),
             device: OnceLock::new(),
+            device_uses: Arc::default(),
             terms: OnceLock::new(),
         });
         tokio::spawn(watch_status(capability.clone(), Arc::downgrade(&inner)));
@@ -142,21 +144,31 @@ impl BlockReader {
     /// Only a reader from [`Self::start`] shares, and none through a network's disk. A disk in memory gets an eighth of the process's limit.
     pub fn spill_to(&self, folder: &Path, most_bytes: u64) -> std::io::Result<()> {
         countdown_host::files::private_folder(folder)?;
-        let sample = tempfile::tempfile_in(folder)?;
-        let (medium, memory) = (Medium::of(&sample), self.most_bytes());
+        let own = tempfile::tempfile_in(folder)?;
+        let (medium, memory) = (Medium::of(&own), self.most_bytes());
         let most_bytes =
             if medium == Medium::Memory { most_bytes.min(memory_bytes() / 8) } else { most_bytes };
-        let finished = memory.min(most_bytes as usize).saturating_sub(RECENT_BYTES);
-        self.0.store.lock().spill = Some(Spill::new(folder, sample, most_bytes, finished));
+        let finished = if most_bytes < memory as u64 { 0 } else { memory };
+        let spill = Spill::new(own, most_bytes, finished.saturating_sub(RECENT_BYTES));
+        self.0.store.lock().spill = Some(spill);
         if medium != Medium::Network {
             // The blocks that wait to be written take an eighth more than the memory at most.
             let writers = (memory / 8 / BLOCK_BYTES as usize).max(1);
-            match DeviceCache::open(folder, most_bytes, writers) {
-                Ok(cache) => _ = self.0.device.set(Arc::new(cache)),
-                Err(error) => tracing::warn!(%error, "blocks are not shared with other processes"),
-            }
+            let cache = DeviceCache::new(folder, most_bytes, writers, self.uses_of_device_cache());
+            self.0.device.set(Arc::new(cache)).ok();
         }
         Ok(())
+    }
+
+    /// Like [`Self::spill_to`], for a disk that may hang. That fails, and takes effect once the disk is back.
+    pub async fn spill_soon(&self, folder: PathBuf, most_bytes: u64) -> std::io::Result<()> {
+        let reader = self.clone();
+        spill::DISK.run(move || reader.spill_to(&folder, most_bytes)).await
+    }
+
+    /// Notified when it has shared a block. Something must then call [`crate::purge_unused_blocks`].
+    pub fn uses_of_device_cache(&self) -> Arc<Notify> {
+        self.0.device_uses.clone()
     }
 
     /// From now on, such a block that the disk cannot take goes to the caller, who may have another
@@ -596,5 +608,6 @@ async fn watch_status(capability: Capability, inner: Weak<Inner>) {
         let mut store = inner.store.lock();
         store.blocks.clear();
         store.spill = None;
+        inner.device.get().inspect(|cache| cache.purge_own());
     }
 }

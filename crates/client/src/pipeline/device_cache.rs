@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Is torn, rotten or of other bytes | A checksum or a tag shows that before the unit is spent |
 //! | Is full, slow or hung | Blocks come from the peer |
+//! | Is deleted | It is made again |
 //! | Loses a block that was paid for | Its readers still have it open |
 //! | Was forged, checksum and all | The hash shows that. The block is paid for again, and the process leaves the cache |
 //!
@@ -15,11 +16,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, PieceTree, Verified};
@@ -30,9 +31,11 @@ use countdown_model::{Hash, ShareId, SharePath};
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 
+use super::purge::{BLOCKS, ReaderNumber, TALLY, blocks_in};
 use super::sealed::{CLOSING, Key, Sealed};
 use super::spill::SPARE_BYTES;
 use crate::BLOCK_BYTES;
@@ -43,10 +46,6 @@ pub(super) const MIN_SHARED_BYTES: u64 = 32 << 10;
 const WEIGHT_BYTES: u64 = 128 << 10;
 /// How long the disk is waited for, and another process that is fetching the same block.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// A block's time of use is kept no more exactly.
-const TIME_STEP: Duration = Duration::from_secs(60);
-/// Blocks that are on disk only to save memory may take one in this many descriptors.
-const DESCRIPTOR_SHARE: u64 = 8;
 
 static DISK: Patience = Patience::new(PATIENCE);
 
@@ -58,14 +57,23 @@ type Tag = [u8; 16];
 pub(super) type OnDisk = Arc<OnceLock<Arc<Sealed>>>;
 
 pub(super) struct DeviceCache {
-    folder: PathBuf,
-    /// It grows by a byte for each [`WEIGHT_BYTES`] that were added since the last sweep. Whoever is
-    /// fetching a block locks a byte far past its end.
-    tally: KeptFile,
+    cache_dir: PathBuf,
+    /// Opened at the first block, and again if it was deleted.
+    folder: Mutex<Option<Arc<Folder>>>,
+    reader: ReaderNumber,
     most_bytes: u64,
     /// A block that the disk has no time for is not kept.
     writers: Arc<Semaphore>,
+    uses: Arc<Notify>,
     has_lied: AtomicBool,
+}
+
+struct Folder {
+    /// It grows by a byte for each [`WEIGHT_BYTES`] that were added since the last sweep. Whoever is
+    /// fetching a block locks a byte far past its end.
+    tally: KeptFile,
+    /// See [`ReaderNumber::announce`].
+    presence: KeptFile,
 }
 
 /// One block of one path. A later version's takes the place of an earlier one's.
@@ -88,17 +96,20 @@ pub(super) struct Unpaid {
 }
 
 /// Has the device's other processes wait for a block, until it is dropped or its process ends.
-pub(super) struct Turn(Arc<DeviceCache>, Place);
+pub(super) struct Turn(Arc<Folder>, Place);
 
 impl DeviceCache {
-    /// The cache in `cache_dir`. It waits for the disk.
-    pub fn open(cache_dir: &Path, most_bytes: u64, writers: usize) -> io::Result<Self> {
-        let folder = cache_dir.join("blocks");
-        files::private_folder(&folder)?;
-        let tally =
-            File::options().append(true).create(true).mode(0o600).open(folder.join("tally"));
-        let (tally, writers) = (KeptFile::new(tally?, &CLOSING), Arc::new(Semaphore::new(writers)));
-        Ok(Self { folder, tally, most_bytes, writers, has_lied: AtomicBool::new(false) })
+    /// `uses` is notified of each block that this reader adds or pays for.
+    pub fn new(cache_dir: &Path, most_bytes: u64, writers: usize, uses: Arc<Notify>) -> Self {
+        Self {
+            cache_dir: cache_dir.into(),
+            folder: Mutex::default(),
+            reader: ReaderNumber::random(),
+            most_bytes,
+            writers: Arc::new(Semaphore::new(writers)),
+            uses,
+            has_lied: AtomicBool::new(false),
+        }
     }
 
     /// Waits while another process fetches the block. With no `entry`, only a block that was fetched
@@ -117,7 +128,7 @@ impl DeviceCache {
     }
 
     /// Opens a block with the reply to a read of its first byte. `None` if it is a forgery.
-    pub fn unlock(&self, unpaid: Unpaid, paid: &Verified) -> Option<(Bytes, OnDisk)> {
+    pub fn unlock(self: &Arc<Self>, unpaid: Unpaid, paid: &Verified) -> Option<(Bytes, OnDisk)> {
         let (Unpaid { file, mut bytes }, on_disk) = (unpaid, OnDisk::default());
         let opened = paid.piece.as_ref().and_then(|proven| {
             let (key, (offset, length)) = (Key::of(proven), proven.extent());
@@ -126,11 +137,14 @@ impl DeviceCache {
             (tree.secret() == proven.secret()).then_some((tree, key))
         });
         let Some((tree, key)) = opened else {
-            tracing::warn!(folder = %self.folder.display(), "a cached block was forged");
+            tracing::warn!(folder = %self.cache_dir.display(), "a cached block was forged");
             self.has_lied.store(true, Relaxed);
             return None;
         };
-        keep_open(&on_disk, file, tree, key);
+        let (file, cache) = (Arc::new(file), self.clone());
+        keep_open(&on_disk, file.clone(), tree, key);
+        // Only now, so that a reader who is refused keeps no block from being purged.
+        tokio::spawn(DISK.run(move || cache.claim(&file)));
         Some((bytes.into(), on_disk))
     }
 
@@ -147,25 +161,59 @@ impl DeviceCache {
         let tags = [block.entry.hash, place.root].map(|hash| place.tag(hash));
         tokio::spawn(DISK.run(move || {
             let (key, length) = (Key::of(&tree), bytes.len() as u64);
-            let written = cache.write(place, tags, key, &bytes);
+            let folder = cache.folder()?;
+            let written = cache.write(&folder, place, tags, key, &bytes);
             drop((turn, writer, bytes));
-            written.map(|file| keep_open(&on_disk, file, tree, key)).ok();
-            cache.count(length)
+            written.map(|file| keep_open(&on_disk, file.into(), tree, key)).ok();
+            cache.count(&folder, length)
         }));
         Some(result)
     }
 
+    /// Deletes in the background the blocks that this reader was the last to pay for.
+    pub fn purge_own(&self) {
+        let (reader, cache_dir) = (self.reader, self.cache_dir.clone());
+        let Some(folder) = self.folder.lock().take() else { return };
+        tokio::spawn(DISK.run(move || {
+            reader.purge(&cache_dir);
+            drop(folder);
+            Ok(())
+        }));
+    }
+
+    /// Makes the folder if it is missing. It waits for the disk.
+    fn folder(&self) -> io::Result<Arc<Folder>> {
+        let is_there = |file: &KeptFile| file.metadata().is_ok_and(|it| it.nlink() > 0);
+        let known = self.folder.lock().clone();
+        if let Some(folder) = known.filter(|it| is_there(&it.tally) && is_there(&it.presence)) {
+            return Ok(folder);
+        }
+        let (presence, path) =
+            (self.reader.announce(&self.cache_dir)?, self.cache_dir.join(BLOCKS));
+        files::private_folder(&path)?;
+        let tally = File::options().append(true).create(true).mode(0o600).open(path.join(TALLY))?;
+        let folder = Folder { tally: KeptFile::new(tally, &CLOSING), presence };
+        Ok(self.folder.lock().insert(Arc::new(folder)).clone())
+    }
+
+    fn claim(&self, block: &File) -> io::Result<()> {
+        self.uses.notify_one();
+        self.reader.claim(block)
+    }
+
     /// `None` while another process has the turn.
     fn look(self: Arc<Self>, place: Place, entry: Option<FileEntry>) -> io::Result<Option<Found>> {
+        let folder = self.folder();
         if let Some(unpaid) = self.read(place, entry) {
             return Ok(Some(Found::Block(unpaid)));
         }
-        match self.lock(place, libc::F_WRLCK) {
+        let folder = folder?;
+        match folder.lock(place, libc::F_WRLCK) {
             Err(Errno::EAGAIN | Errno::EACCES) => return Ok(None),
             locked => locked?,
         }
         // The last to have the turn may just have finished.
-        let turn = Turn(self.clone(), place);
+        let turn = Turn(folder, place);
         Ok(Some(self.read(place, entry).map_or(Found::Nothing(Some(turn)), Found::Block)))
     }
 
@@ -183,45 +231,52 @@ impl DeviceCache {
         if !is_it || checksum != crc32fast::hash(block).to_le_bytes() {
             return None;
         }
-        if !about.modified().ok()?.elapsed().is_ok_and(|age| age < TIME_STEP) {
-            file.set_modified(SystemTime::now()).ok();
-        }
         bytes.truncate(block.len());
         Some(Unpaid { file: KeptFile::new(file, &CLOSING), bytes })
     }
 
     /// Nothing is synced, as the checksum shows what a power cut has torn.
-    fn write(&self, place: Place, tags: [Tag; 2], key: Key, bytes: &[u8]) -> io::Result<KeptFile> {
-        if self.room_beside(0) < WEIGHT_BYTES.max(bytes.len() as u64) {
+    fn write(
+        &self,
+        folder: &Folder,
+        place: Place,
+        tags: [Tag; 2],
+        key: Key,
+        bytes: &[u8],
+    ) -> io::Result<KeptFile> {
+        if self.room_beside(folder, 0) < WEIGHT_BYTES.max(bytes.len() as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let mut new = tempfile::NamedTempFile::new_in(&self.folder)?;
-        let checksum = key.write(bytes, new.as_file())?;
-        new.write_all(&[tags.as_flattened(), &checksum.to_le_bytes()].concat())?;
+        let new = tempfile::NamedTempFile::new_in(self.cache_dir.join(BLOCKS))?;
+        let checksum = key.write(bytes, new.as_file(), 0)?;
+        let trailer = [tags.as_flattened(), &checksum.to_le_bytes()].concat();
+        new.as_file().write_all_at(&trailer, bytes.len() as u64)?;
+        self.claim(new.as_file())?;
         Ok(KeptFile::new(new.persist(self.path_of(place))?, &CLOSING))
     }
 
     /// Sweeps whenever an eighth of the room has been offered, whether or not the disk took it.
-    fn count(&self, bytes: u64) -> io::Result<()> {
-        (&*self.tally).write_all(&vec![0; bytes.div_ceil(WEIGHT_BYTES) as usize])?;
-        if self.tally.known_length()? * WEIGHT_BYTES < self.room_beside(0) / 8 {
+    fn count(&self, folder: &Folder, bytes: u64) -> io::Result<()> {
+        (&*folder.tally).write_all(&vec![0; bytes.div_ceil(WEIGHT_BYTES) as usize])?;
+        if folder.tally.known_length()? * WEIGHT_BYTES < self.room_beside(folder, 0) / 8 {
             return Ok(());
         }
-        self.tally.set_len(0)?;
-        self.sweep()
+        folder.tally.set_len(0)?;
+        self.sweep(folder);
+        Ok(())
     }
 
     /// Deletes the blocks that were used least recently, and with them what killed processes have left.
-    fn sweep(&self) -> io::Result<()> {
+    fn sweep(&self, folder: &Folder) {
         let weighed = |entry: fs::DirEntry| {
-            let about = entry.metadata().ok().filter(|_| entry.file_name() != "tally")?;
+            let about = entry.metadata().ok()?;
             let bytes = about.len().saturating_sub(TRAILER_BYTES as u64).max(1);
             Some((about.modified().ok()?, bytes.next_multiple_of(WEIGHT_BYTES), entry.path()))
         };
-        let mut all = Vec::from_iter(fs::read_dir(&self.folder)?.flatten().filter_map(weighed));
+        let mut all = Vec::from_iter(blocks_in(&self.cache_dir).filter_map(weighed));
         all.sort_unstable();
         let mut used = all.iter().map(|(_, bytes, _)| bytes).sum();
-        let most = self.room_beside(used) / 8 * 7;
+        let most = self.room_beside(folder, used) / 8 * 7;
         for (_, bytes, path) in all {
             if used <= most {
                 break;
@@ -229,14 +284,19 @@ impl DeviceCache {
             fs::remove_file(path).ok();
             used -= bytes;
         }
-        Ok(())
     }
 
     /// The most that it may hold, if it has `used` so much: a third of what would be free without it.
-    fn room_beside(&self, used: u64) -> u64 {
-        self.most_bytes.min((free_bytes(&self.tally) + used).saturating_sub(SPARE_BYTES) / 3)
+    fn room_beside(&self, folder: &Folder, used: u64) -> u64 {
+        self.most_bytes.min((free_bytes(&folder.tally) + used).saturating_sub(SPARE_BYTES) / 3)
     }
 
+    fn path_of(&self, place: Place) -> PathBuf {
+        self.cache_dir.join(BLOCKS).join(&place.name.to_hex()[..32])
+    }
+}
+
+impl Folder {
     /// The lock belongs to the open file, so it ends with the process and never waits.
     fn lock(&self, place: Place, kind: libc::c_int) -> nix::Result<()> {
         let start = i64::from_le_bytes(*place.name.as_bytes().first_chunk().expect("it is longer"));
@@ -249,15 +309,11 @@ impl DeviceCache {
         };
         fcntl(&*self.tally, FcntlArg::F_OFD_SETLK(&lock)).map(drop)
     }
-
-    fn path_of(&self, place: Place) -> PathBuf {
-        self.folder.join(&place.name.to_hex()[..32])
-    }
 }
 
-fn keep_open(on_disk: &OnDisk, file: KeptFile, tree: PieceTree, key: Key) {
-    if Sealed::take_less_than(DESCRIPTOR_SHARE) {
-        on_disk.get_or_init(|| Arc::new(Sealed::new(file, tree, key)));
+fn keep_open(on_disk: &OnDisk, file: Arc<KeptFile>, tree: PieceTree, key: Key) {
+    if let Some(sealed) = Sealed::shared(file, tree, key) {
+        on_disk.get_or_init(|| Arc::new(sealed));
     }
 }
 

@@ -7,6 +7,7 @@
 //! | `parts` | When a short read fetches less than a block | Yes |
 //! | `store`, `spill` | The blocks that a reader has paid for, in memory and on disk | |
 //! | `device_cache` | The blocks that any of the device's readers has fetched, for the next to pay for | |
+//! | `purge` | When those are deleted | |
 //! | `sealed` | One block on disk, for either | |
 //! | `memory` | Room for the blocks that are outside the store | |
 //! | `blocks`, `open_file` | Reads at any place, for the mount, the gateway and Python | |
@@ -19,6 +20,7 @@ mod forecast;
 mod memory;
 mod open_file;
 mod parts;
+mod purge;
 mod sealed;
 mod spill;
 mod stake_log;
@@ -30,4 +32,5 @@ pub(crate) use allowance::sixteenth;
 pub use blocks::BlockReader;
 pub use memory::Loan;
 pub use open_file::OpenFile;
+pub use purge::{PURGE_INTERVAL, purge_unused_blocks};
 pub use store::Evicted;

@@ -1,23 +1,21 @@
 //! The blocks that one reader has paid for, and that have left its memory.
 //!
-//! Each is a [sealed](super::sealed) file that it keeps open: the device's copy if there is one, and
-//! otherwise one with no name. So no other reader can make it pay again, and a crash leaves nothing.
+//! Each is [sealed](super::sealed) in a file that it keeps open: the device's copy if there is one, and
+//! otherwise its own file with no name. So no other reader can make it pay again, and a crash leaves nothing.
 
 use std::fs::File;
 use std::hash::Hash;
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_content::PieceTree;
-use countdown_host::errands::{Errands, KeptFile};
+use countdown_host::errands::Errands;
 use countdown_host::room::free_bytes;
 use countdown_host::{Need, Patience};
 use parking_lot::Mutex;
 
-use super::sealed::{CLOSING, Key, Sealed};
+use super::sealed::{Sealed, Shelf};
 use crate::BLOCK_BYTES;
 use crate::cache::{Lru, Weighted, lru};
 use crate::disk_cache::ERRANDS;
@@ -25,17 +23,13 @@ use crate::timing::OVERDUE;
 
 /// Blocks are added only while the disk has twice their size free, and this much more.
 pub(super) const SPARE_BYTES: u64 = 64 << 20;
-/// They may take one in this many descriptors.
-const DESCRIPTOR_SHARE: u64 = 2;
 
 /// The disk has as long as a peer, since to do without it costs units.
-static DISK: Patience = Patience::new(OVERDUE);
+pub(super) static DISK: Patience = Patience::new(OVERDUE);
 
 /// Of each kind, the least recently used makes room.
 pub(super) struct Spill<K> {
-    folder: Arc<PathBuf>,
-    /// Any file on that disk.
-    sample: Arc<KeptFile>,
+    shelf: Arc<Shelf>,
     /// Those that were pushed out before they were read to the end.
     unread: Lru<K, Arc<Slot>>,
     /// Those that left early, as they were read to the end and were on the disk anyway.
@@ -50,8 +44,8 @@ pub(super) struct Slot(Mutex<State>);
 
 #[derive(Clone)]
 enum State {
-    /// With its offset in its file, and the folder to write it in.
-    Unwritten(Bytes, u64, Arc<PathBuf>),
+    /// With its offset in its file, and where to write it.
+    Unwritten(Bytes, u64, Arc<Shelf>),
     Written(Arc<Sealed>),
     Lost,
 }
@@ -61,13 +55,17 @@ pub(super) fn is_stalled() -> bool {
     DISK.is_stalled()
 }
 
+/// Whether it has hung for so long that no read waits for it.
+pub(super) fn is_given_up() -> bool {
+    DISK.is_given_up()
+}
+
 impl<K: Hash + Eq + Clone> Spill<K> {
-    /// `sample` is a file in `folder`. It waits for the disk.
-    pub fn new(folder: &Path, sample: File, unread_bytes: u64, finished_bytes: usize) -> Self {
+    /// `file` is empty and has no name. It waits for the disk.
+    pub fn new(file: File, unread_bytes: u64, finished_bytes: usize) -> Self {
         Self {
-            folder: Arc::new(folder.into()),
-            free: free_bytes(&sample),
-            sample: Arc::new(KeptFile::new(sample, &CLOSING)),
+            free: free_bytes(&file),
+            shelf: Arc::new(Shelf::new(file)),
             unread: lru(),
             finished: Weighted::new(finished_bytes),
             most_unread: (unread_bytes / BLOCK_BYTES) as usize,
@@ -80,6 +78,16 @@ impl<K: Hash + Eq + Clone> Spill<K> {
         let is_there = |slot: &Arc<Slot>| !matches!(*slot.0.lock(), State::Lost);
         let unread = self.unread.get(key).cloned().filter(is_there).map(|slot| (slot, false));
         unread.or_else(|| Some((self.finished.get(key).filter(is_there)?, true)))
+    }
+
+    /// Whether a block that is about to be fetched was here. It forgets one that the disk has lost.
+    pub fn had(&mut self, key: &K) -> bool {
+        self.get(key).is_some() || self.unread.pop(key).or(self.finished.remove(key)).is_some()
+    }
+
+    /// How many blocks have left the memory early. `None` if the disk may hold less than the memory.
+    pub fn finished(&self) -> Option<u64> {
+        (self.finished.max_weight() > 0).then(|| self.finished.len() as u64)
     }
 
     pub fn keep_finished(&mut self, key: K, sealed: Arc<Sealed>, weight: usize) {
@@ -99,7 +107,7 @@ impl<K: Hash + Eq + Clone> Spill<K> {
             let oldest = self.unread.iter().rev().find(|(key, _)| !must_stay(key))?.0.clone();
             self.unread.pop(&oldest);
         }
-        let unwritten = State::Unwritten(bytes, offset, self.folder.clone());
+        let unwritten = State::Unwritten(bytes, offset, self.shelf.clone());
         let slot = Arc::new(Slot(on_disk.map_or(unwritten, State::Written).into()));
         self.unread.put(key, slot.clone());
         Some(slot)
@@ -107,11 +115,11 @@ impl<K: Hash + Eq + Clone> Spill<K> {
 
     /// A disk that is late with its answer is not taken for full, as each block would cost a unit.
     fn has_room(&mut self) -> bool {
-        if self.unread.len() >= self.most_unread || !Sealed::take_less_than(DESCRIPTOR_SHARE) {
+        if self.unread.len() >= self.most_unread {
             return false;
         }
-        let sample = self.sample.clone();
-        self.free = self.errands.ask(move || Ok(free_bytes(&sample))).unwrap_or(self.free);
+        let shelf = self.shelf.clone();
+        self.free = self.errands.ask(move || Ok(free_bytes(&shelf.file))).unwrap_or(self.free);
         self.free >= 2 * self.unread.len() as u64 * BLOCK_BYTES + SPARE_BYTES
     }
 }
@@ -124,13 +132,10 @@ impl Slot {
 
     /// A failure costs only the unit to fetch the block again.
     pub async fn write(self: Arc<Self>, need: Need) {
-        let State::Unwritten(bytes, offset, folder) = self.0.lock().clone() else { return };
+        let State::Unwritten(bytes, offset, shelf) = self.0.lock().clone() else { return };
         let slot = self.clone();
         let write = move || {
-            let (file, tree) = (tempfile::tempfile_in(&*folder)?, PieceTree::of(offset, &bytes));
-            let key = Key::of(&tree);
-            key.write(&bytes, &file)?;
-            let sealed = Sealed::new(KeptFile::new(file, &CLOSING), tree, key);
+            let sealed = shelf.add(offset, &bytes)?;
             *slot.0.lock() = State::Written(Arc::new(sealed));
             io::Result::Ok(())
         };
@@ -165,11 +170,16 @@ impl Slot {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
+    use std::path::Path;
 
+    use countdown_content::PieceTree;
+    use countdown_host::errands::KeptFile;
+
+    use super::super::sealed::{CLOSING, Key};
     use super::*;
 
     fn spill_of_two(folder: &Path) -> Spill<u8> {
-        Spill::new(folder, tempfile::tempfile_in(folder).unwrap(), 2 * BLOCK_BYTES, 0)
+        Spill::new(tempfile::tempfile_in(folder).unwrap(), 2 * BLOCK_BYTES, 0)
     }
 
     async fn keep(spill: &mut Spill<u8>, key: u8) -> Arc<Slot> {
@@ -199,15 +209,21 @@ mod tests {
         let third = keep(&mut spill, 3).await;
         assert!(spill.get(&1).is_none() && spill.get(&2).is_some());
         assert_eq!(third.read(16_000..40_000, Need::Required).await.unwrap(), vec![3; 24_000]);
+        for key in 4..9 {
+            keep(&mut spill, key).await;
+        }
+        assert!(spill.shelf.file.metadata().unwrap().len() <= 3 * BLOCK_BYTES);
+        assert_eq!(spill.get(&7).unwrap().0.read(0..9, Need::Required).await.unwrap()[..], [7; 9]);
         assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 
         let (bytes, file) = (Bytes::from(vec![4; 40_000]), tempfile::tempfile().unwrap());
         let tree = PieceTree::of(BLOCK_BYTES, &bytes);
         let (key, mut byte) = (Key::of(&tree), [0]);
-        key.write(&bytes, &file).unwrap();
+        key.write(&bytes, &file, 0).unwrap();
         file.read_exact_at(&mut byte, 20_000).unwrap();
         file.write_all_at(&[!byte[0]], 20_000).unwrap();
-        let sealed = Arc::new(Sealed::new(KeptFile::new(file, &CLOSING), tree, key));
+        let sealed =
+            Arc::new(Sealed::shared(KeptFile::new(file, &CLOSING).into(), tree, key).unwrap());
         let rotten = spill.admit(4, (BLOCK_BYTES, bytes), Some(sealed), |_| false).unwrap();
         assert!(rotten.clone().read(0..9, Need::Required).await.is_some());
         assert!(rotten.read(19_000..19_009, Need::Required).await.is_none());

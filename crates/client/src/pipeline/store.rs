@@ -135,9 +135,10 @@ impl Store {
         }
     }
 
-    /// A disk that hangs is done without only while stakes can pay for the blocks again.
+    /// A disk that hangs is waited for if no stake can pay for the blocks again, but not for ever.
     pub fn need_of_disk(&self) -> Need {
-        if self.allowance.may_lose_a_block() { Need::Optional } else { Need::Required }
+        let may_lose = self.allowance.losable_blocks() > 0 || spill::is_given_up();
+        if may_lose { Need::Optional } else { Need::Required }
     }
 
     /// The slot that a read of this block should go to, and whether the block was read to the end.
@@ -153,7 +154,7 @@ impl Store {
 
     /// The stake that waited for this fetch, if any, is now spent.
     pub fn on_fetch(&mut self, key @ (path, index, _): &Key) {
-        if self.spill.as_mut().is_some_and(|spill| spill.get(key).is_some()) {
+        if self.spill.as_mut().is_some_and(|spill| spill.had(key)) {
             self.allowance.on_block_lost();
         }
         self.claims
@@ -192,10 +193,13 @@ impl Store {
     }
 
     /// Like [`Self::keep`], for a block that the device's cache has or will have. It also lets earlier
-    /// ones go that were read to the end, so that a stream takes little memory.
+    /// ones go that were read to the end, so that a stream takes little memory. The disk may lose those, so
+    /// they go only if the kernel's cache has them too, as in a mount, or stakes could pay for them again.
     pub fn keep_passing(&mut self, key: Key, block: Block) {
         self.passing.push_back((key.clone(), Arc::downgrade(&block.progress)));
         self.keep(key, Held::Whole(block));
+        let is_mount = self.overflow.is_some();
+        let most_finished = if is_mount { u64::MAX } else { self.allowance.losable_blocks() / 2 };
         let Self { passing, blocks, claims, spill: Some(spill), .. } = self else { return };
         let mut recent = 0;
         for place in (0..passing.len()).rev() {
@@ -207,7 +211,8 @@ impl Store {
             let is_read = progress.unread.load(Ordering::Relaxed) == 0;
             let Some(sealed) = progress.on_disk.get().filter(|_| is_read) else { continue };
             recent += sealed.length();
-            if recent > RECENT_BYTES && !claims.contains(&(key.0.clone(), key.1)) {
+            let may_go = spill.finished().is_some_and(|finished| finished < most_finished);
+            if may_go && recent > RECENT_BYTES && !claims.contains(&(key.0.clone(), key.1)) {
                 if let Some(held) = blocks.remove(key) {
                     spill.keep_finished(key.clone(), sealed.clone(), held.weight(key));
                 }

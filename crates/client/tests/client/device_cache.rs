@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use countdown_client::BlockReader;
+use countdown_client::{BlockReader, purge_unused_blocks};
 use countdown_model::Refusal;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -59,14 +59,14 @@ async fn a_job_that_no_peer_serves_gets_nothing_from_the_cache() {
     let file = job(&world, home.path(), 256, 64).await.open(&path("f")).await.unwrap();
     world.state().units = 0;
     assert_eq!(file.read(3 * MIB, 9).await, Err(Refusal::Exhausted));
-    world.state().revoked = true;
-    for offset in [4 * MIB, 0] {
-        assert_eq!(file.read(offset, 9).await, Err(Refusal::Revoked));
-    }
     let starts = Vec::from_iter(contents(SIZE).chunks(MIB as usize).map(|it| it[..16].to_vec()));
     for file in cached(home.path()) {
         let bytes = fs::read(file).unwrap();
         assert!(!starts.iter().any(|start| bytes.starts_with(start)), "a block is in the clear");
+    }
+    world.state().revoked = true;
+    for offset in [4 * MIB, 0] {
+        assert_eq!(file.read(offset, 9).await, Err(Refusal::Revoked));
     }
 }
 
@@ -163,4 +163,78 @@ async fn a_neighbour_that_is_stuck_on_a_block_delays_it_by_seconds() {
     let began = Instant::now();
     read(&job(&well, home.path(), 256, 64).await, "f", 0..MIB).await;
     assert!((2..=3).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_fits_the_memory_is_paid_for_once_though_the_disk_is_small_or_damaged() {
+    for (units, disk_mib, is_damaged) in [(100_000, 8, false), (22, 64, true)] {
+        let (world, home) = (World::new(1, &[("f", 20 * MIB)]), tempfile::tempdir().unwrap());
+        world.state().units = units;
+        let file = job(&world, home.path(), 64, disk_mib).await.open(&path("f")).await.unwrap();
+        for _ in 0..3 {
+            for block in 0..20 {
+                file.read(block * MIB, MIB).await.unwrap();
+                spent(&world).await;
+            }
+            let damaged = cached(home.path()).into_iter().filter(|_| is_damaged);
+            damaged.for_each(|file| alter(&file, Vec::clear));
+        }
+        assert_eq!(spent(&world).await, 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sharing_goes_on_after_its_folder_was_deleted() {
+    let (world, home) = (World::new(1, &[("f", MIB), ("g", SIZE)]), tempfile::tempdir().unwrap());
+    let blocks = job(&world, home.path(), 256, 64).await;
+    read(&blocks, "f", 0..MIB).await;
+    spent(&world).await;
+    fs::remove_dir_all(home.path()).unwrap();
+    read(&blocks, "g", 0..SIZE).await;
+    spent(&world).await;
+    assert_eq!(cached(home.path()).len() as u64, BLOCKS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_purges_the_blocks_that_the_job_was_the_last_to_pay_for() {
+    let [revoked, live] = [(); 2].map(|()| World::new(1, &[("f", SIZE), ("g", MIB)]));
+    let home = tempfile::tempdir().unwrap();
+    let job_of = |world| job(world, home.path(), 256, 64);
+    let (first, second) = (job_of(&revoked).await, job_of(&live).await);
+    read(&first, "f", 0..SIZE).await;
+    read(&first, "g", 0..MIB).await;
+    spent(&revoked).await;
+    read(&second, "g", 0..MIB).await;
+    spent(&live).await;
+    revoked.state().revoked = true;
+    first.revoked().await;
+    spent(&revoked).await;
+    assert_eq!(cached(home.path()).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_last_while_their_reader_runs_and_under_nine_minutes_longer() {
+    let (world, home) = (World::new(1, &[("f", SIZE)]), tempfile::tempdir().unwrap());
+    let left_after = |minutes: u64| {
+        let readers = fs::read_dir(home.path().join("readers")).unwrap();
+        for path in readers.map(|it| it.unwrap().path()).chain(cached(home.path())) {
+            let date = path.metadata().unwrap().modified().unwrap();
+            let file = fs::File::open(path).unwrap();
+            file.set_modified(date - Duration::from_secs(60 * minutes)).unwrap();
+        }
+        let is_any_left = purge_unused_blocks(home.path());
+        assert_eq!(is_any_left, !cached(home.path()).is_empty());
+        cached(home.path()).len() as u64
+    };
+    let blocks = job(&world, home.path(), 256, 64).await;
+    read(&blocks, "f", 0..SIZE).await;
+    spent(&world).await;
+    assert_eq!(left_after(600), BLOCKS);
+
+    // A copy has no lock, like the file of a reader that was killed.
+    let reader = fs::read_dir(home.path().join("readers")).unwrap().next().unwrap().unwrap().path();
+    fs::remove_file(&reader).unwrap();
+    fs::write(&reader, "").unwrap();
+    assert_eq!(left_after(2), BLOCKS);
+    assert_eq!(left_after(7), 0);
 }
