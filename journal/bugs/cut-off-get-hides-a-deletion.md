@@ -1,6 +1,6 @@
 # After a `get` that was cut off, `submit` sees no deletion of what it brought
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ A `get --delete` uses up its count halfway. The artist deletes a file that it br
 
 The index gets its names only in `Guard::settle`, which a failed download never reaches. Nor does the record drop the marks of the files that were replaced. So an edit of such a file is refused as a conflict with whoever wrote the version that she has, and the next `get` takes it for a conflict too.
 
-## A way to mend it
+## Fix
 
-A download that fails could sync its folders and settle what it has placed. For a kill, the names would have to be noted with the marks. This was not tried.
+A download that fails syncs and settles what it has placed. One that is killed leaves a row for each name that it was changing, and `submit` asks about those. See [exact bases](../exact-bases.md).
 
 ## Test
 
-`scripts/known-bugs/writes/cut-off-get-hides-a-deletion.py` is expected to fail.
+`editing::bases::what_a_failed_get_has_brought_can_be_edited_and_deleted`.

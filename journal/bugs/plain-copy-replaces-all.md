@@ -1,6 +1,6 @@
 # `put --replace` of a plain copy of a fetched folder replaces every file
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,7 +14,7 @@ An artist copies her fetched folder with `cp -r`, edits one file there, and puts
 
 The copy has no record, and `--replace` of any other folder means "replace what is there".
 
-## Why it has no fix
+## Why it first got no fix
 
 Going back to old files on purpose is the same command on the same bytes, and is what the refusal in a fetched folder advises. The device could look for these hashes in the records of its other copies, but that would refuse this way back, and miss a copy on another device. A record inside the folder would travel with `cp -r`, but a holder's copy holds only the share's files, and `cp -r work/*` would still drop it.
 
@@ -22,6 +22,10 @@ Going back to old files on purpose is the same command on the same bytes, and is
 
 Not agreed. `share` has the same twin, and [asks](../../docs/publishing.md#old-copies) before it puts back bytes that a later version replaced. A receiver has those hashes too. Going back on purpose would then need an option on `put`, `run` and Python's deliveries. It was not built.
 
+## Fix
+
+The receiver asks before a folder puts replaced bytes back over another's file, and `--allow-revert` answers. A single file and a writer's own files are not asked about. See [exact bases](../exact-bases.md).
+
 ## Test
 
-`scripts/known-bugs/writes/plain-copy-replaces-all.py` is expected to fail.
+`editing::bases::a_put_of_a_plain_copy_undoes_a_colleagues_edit_only_when_told`.

@@ -1,6 +1,6 @@
 # A rename brings back a file that a colleague has deleted
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ One artist deletes a plate, and another renames it. Both `submit`s exit with 0, 
 
 The deletion of a name that is gone passes as a repeat. The receiver cannot link the old file, so the writer sends the bytes.
 
-## A way to mend it
+## Fix
 
-A rename could require its source, unless the new name has the file already. This was not tried.
+A deletion needs its file to be there, unless the delivery writes nothing. That covers a rename with an edit too. See [exact bases](../exact-bases.md).
 
 ## Test
 
-`scripts/known-bugs/writes/rename-undoes-a-deletion.py` is expected to fail.
+`editing::bases::a_rename_needs_its_source_even_if_it_is_edited_and_the_same_change_twice_is_no_conflict`.

@@ -1,6 +1,6 @@
 # The repeat of a killed `submit` brings back a deleted file
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ A `submit` of a new file is killed just after its commit. A colleague fetches th
 
 `on_sending` marks only the paths that the record knows. It keeps nothing of a new name, so the repeat expects only that the name is free. Nor does it keep a deletion: if the artist takes back a rename after such a kill, `submit` says "nothing has changed" while the share has the new name. And if she edits on, she is refused for a conflict with herself.
 
-## A way to mend it
+## Fix
 
-The record could keep the delivery's name and changes before it is sent, and the next `submit` could first ask whether it was published. This was not tried.
+Each commit has a name, which the copy stores first. The next `submit` or `get` asks the group about it. See [exact bases](../exact-bases.md).
 
 ## Test
 
-`scripts/known-bugs/writes/repeated-submit-undoes-a-deletion.py` is expected to fail.
+`editing::bases::a_submit_that_never_heard_of_its_commit_is_recognised_whatever_follows`.

@@ -1,6 +1,6 @@
 # A job that fetched its whole shot cannot replace an earlier try's frames
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Two artists who both make `v2.nk` leave the same record, and send the same comma
 
 ## Fix
 
-None was built. The job passes if it renders outside the fetched folder, as `run --output` does. An option that says "replace unseen" would end it, and [a plain copy](plain-copy-replaces-all.md) needs the same one.
+A folder that has fetched no file in the capability's paths is no copy of anything there, so its `--replace` is the plain one. A job whose fetched version has files where it may write cannot be told from an artist, and needs `--allow-revert`. See [exact bases](../exact-bases.md).
 
 ## Test
 
-`scripts/known-bugs/writes/retried-job-cannot-replace.py` is expected to fail.
+`editing::bases::a_job_that_has_fetched_nothing_where_it_writes_replaces_an_earlier_try`.

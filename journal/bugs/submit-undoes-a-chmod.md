@@ -1,6 +1,6 @@
 # `submit` undoes a colleague's `chmod`
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ One artist makes a script executable, and submits that. Another edits it in an o
 
 A change expects only the hash of the earlier file, and carries the executable bit of the writer's own.
 
-## A way to mend it
+## Fix
 
-A change could also state the bit that its copy last had. This was not tried.
+A change's base has the executable bit. See [exact bases](../exact-bases.md).
 
 ## Test
 
-`scripts/known-bugs/writes/submit-undoes-a-chmod.py` is expected to fail.
+`editing::bases::a_colleagues_chmod_stops_an_edit_a_deletion_and_a_rename`.

@@ -43,6 +43,9 @@ pub(super) struct Manner {
     /// grant with --overwrite
     #[arg(long)]
     replace: bool,
+    /// Also bring back bytes that later versions have replaced, and replace what a fetched folder has not seen
+    #[arg(long, requires = "replace")]
+    allow_revert: bool,
     #[command(flatten)]
     take: Take,
 }
@@ -75,7 +78,11 @@ impl Manner {
 
     /// These options as they are typed, each after a space.
     pub fn words(&self) -> String {
-        let flags = [(self.wait, " --wait"), (self.replace, " --replace")];
+        let flags = [
+            (self.wait, " --wait"),
+            (self.replace, " --replace"),
+            (self.allow_revert, " --allow-revert"),
+        ];
         let flags =
             flags.iter().filter(|(is_given, _)| *is_given).map(|(_, word)| word.to_string());
         let trims = self.take.trim.iter().map(|it| format!(" --trim {}", quoted(&it.typed)));
@@ -95,7 +102,12 @@ impl Put {
         let cap = context.naming(&client).writer(&self.cap, |it| it.reveals(to.path())).await?;
         if self.dry_run {
             let trim = trim::all_frames(&self.manner.take.trim)?;
-            let options = countdown_client::Put { replace, trim: trim.as_ref(), ..<_>::default() };
+            let options = countdown_client::Put {
+                replace,
+                may_revert: self.manner.allow_revert,
+                trim: trim.as_ref(),
+                ..<_>::default()
+            };
             let changes = client.plan_put(cap, &self.local, to, options).await?;
             if trim.is_some() {
                 context.out.note("only the receiver knows which frames --trim would delete");
@@ -134,7 +146,7 @@ pub(super) async fn send(
     cap: CapId,
     (local, to): (&Path, &Spelled),
     replace: Replace,
-    Manner { wait, take, .. }: &Manner,
+    Manner { wait, allow_revert, take, .. }: &Manner,
     out: Output,
 ) -> Result<Delivered, Refusal> {
     trim::require_delivered(&take.trim, local, to.path())?;
@@ -143,6 +155,7 @@ pub(super) async fn send(
     let progress = |more, all| if all > 0 { bar.set_length(all) } else { bar.inc(more) };
     let options = countdown_client::Put {
         replace,
+        may_revert: *allow_revert,
         message: take.message.as_deref().unwrap_or_default(),
         trim: trim.as_ref(),
         waits_for_mirrors: *wait,

@@ -163,7 +163,7 @@ impl Versions {
         let mut answers = stream::iter(numbers).map(ask).buffered(QUERIES_AT_ONCE);
         let (mut values, mut rows) = (Vec::new(), Vec::new());
         while let Some((number, authors)) = answers.next().await {
-            for (writer, Delivery { cap, within, message }) in authors? {
+            for (writer, Delivery { cap, within, message, .. }) in authors? {
                 let path = if within.is_root() { ".".into() } else { within.to_string() };
                 rows.push(vec![
                     number.to_string(),

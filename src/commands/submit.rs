@@ -25,6 +25,9 @@ pub struct Submit {
     /// Also delete from the share the files that you have deleted, and the old names of renamed ones
     #[arg(long)]
     delete: bool,
+    /// Also send what may come from an old copy, such as bytes that someone has since replaced or deleted
+    #[arg(long)]
+    allow_revert: bool,
     /// List the changes, and send nothing
     #[arg(long)]
     dry_run: bool,
@@ -56,8 +59,11 @@ impl Submit {
             }
         };
         let looking = out.waiting("comparing");
-        let submission = client.changes_in(copy, share, &writers).await?;
+        let submission = client.changes_in(copy, share, &writers, self.options()).await?;
         drop(looking);
+        if submission.has_finished_the_last {
+            out.note("the last `submit` was published, though it did not finish");
+        }
         note_what_is_left_out(&submission, out);
         let edits = submission.edits();
         if self.dry_run {
@@ -87,13 +93,17 @@ impl Submit {
     ) -> Result<(), Refusal> {
         let bar = out.progress("submitting");
         let progress = |more, all| if all > 0 { bar.set_length(all) } else { bar.inc(more) };
-        let options = countdown_client::Put {
+        let options = countdown_client::Put { progress: Some(&progress), ..self.options() };
+        client.submit(cap, submission, options).await.map(drop)
+    }
+
+    fn options(&self) -> countdown_client::Put<'_> {
+        countdown_client::Put {
             message: self.message.as_deref().unwrap_or_default(),
             waits_for_mirrors: self.wait,
-            progress: Some(&progress),
+            may_revert: self.allow_revert,
             ..Default::default()
-        };
-        client.submit(cap, submission, options).await.map(drop)
+        }
     }
 }
 

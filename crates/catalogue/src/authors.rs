@@ -61,8 +61,12 @@ mod tests {
 
     #[test]
     fn a_busy_share_forgets_only_its_own_oldest_authors() {
-        let delivery =
-            Delivery { cap: CapId([1; 8]), within: SharePath::root(), message: "m".repeat(4_096) };
+        let delivery = Delivery {
+            cap: CapId([1; 8]),
+            within: SharePath::root(),
+            message: "m".repeat(4_096),
+            name: None,
+        };
         let (one, mut authors) = (vec![("ann".parse().unwrap(), delivery)], Authors::default());
         [0, 2].into_iter().for_each(|share| authors.add(share, 1, one.clone()));
         (1..=3_000).for_each(|number| authors.add(1, number, one.clone()));

@@ -8,6 +8,7 @@ pub mod audit;
 pub mod authors;
 pub mod consents;
 pub mod copies;
+pub mod delivery_names;
 pub mod devices;
 pub mod editions;
 pub mod excludes;

@@ -20,7 +20,7 @@ use super::Existing;
 use super::attributes::{has_attributes, is_executable, is_rounded_from, set_attributes};
 use super::disk::disk_refusal;
 use super::guard::{Guard, Rules};
-use super::index::Stamp;
+use super::index::{Stamp, State};
 use super::marks::{Identity, Mark, is_another_users, keeps_modes};
 use super::working::{WORKING_PREFIX, look, open_in};
 use crate::Inventory;
@@ -131,7 +131,9 @@ impl Destination {
         let Some(stat) = stat else { return };
         self.done.iter().for_each(|done| _ = done.lock().insert(path.clone(), status_time(&stat)));
         if FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile {
-            self.guard.iter().for_each(|guard| guard.on_stamped(path, Stamp::of(&stat), false));
+            self.guard
+                .iter()
+                .for_each(|guard| guard.on_stamped(path, State::File(Stamp::of(&stat))));
         }
     }
 

@@ -89,6 +89,7 @@ impl Guard {
         let aside = Aside::new(folder, place)?;
         let hidden = OsStr::new(&aside.name);
         let Some(permit) = self.later.permit(path)? else { return Ok(false) };
+        self.on_leaving(path);
         match renameat(folder, name, folder, hidden) {
             Err(Errno::NOENT) => return Ok(true),
             moved => moved?,

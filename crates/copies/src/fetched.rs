@@ -6,13 +6,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use countdown_model::delivery::{Content, Replace};
-use countdown_model::{Origin, Refusal, ShareId, SharePath};
+use countdown_model::delivery::{Base, Content, Replace};
+use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 
 use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
-use super::index::Row;
+use super::index::{Row, State};
 use super::item::{Item, ItemKind};
 use super::marks::{Claim, Identity, Key, Mark, keeps_modes};
 use super::record::{Record, recorded_folder, recorded_shares};
@@ -20,6 +20,7 @@ use super::record::{Record, recorded_folder, recorded_shares};
 /// A folder into which this device has downloaded some share.
 pub struct Candidate {
     cache_dir: PathBuf,
+    top: PathBuf,
     /// Where it was then.
     folder: PathBuf,
     identity: Identity,
@@ -29,8 +30,11 @@ pub struct Candidate {
 
 /// What a copy has last fetched or put at each path.
 pub struct Fetched {
-    record: Arc<Mutex<Record>>,
+    pub(crate) top: PathBuf,
+    pub(crate) record: Arc<Mutex<Record>>,
     guard: Guard,
+    /// As it was when it was first needed.
+    index: OnceLock<HashMap<SharePath, Row>>,
     keeps_modes: bool,
     /// What downloads of other shares have put in the same folder.
     others: OnceLock<Record>,
@@ -67,6 +71,7 @@ impl Candidate {
         Some(Self {
             folder: recorded_folder(cache_dir, top, identity)?,
             cache_dir: cache_dir.into(),
+            top: top.into(),
             identity,
             keeps_modes: keeps_modes(&opened).ok()?,
             ignores_case: ignores_case(&opened.into(), false).ok()?,
@@ -79,7 +84,7 @@ impl Candidate {
 
     /// `None` if it is a copy of another share.
     pub fn of(self, share: (ShareId, Origin)) -> Option<Fetched> {
-        let Self { cache_dir, folder, identity, ignores_case, keeps_modes } = self;
+        let Self { cache_dir, top, folder, identity, ignores_case, keeps_modes } = self;
         let record = Record::open(&cache_dir, &folder, identity, share);
         record.all().next()?;
         let record = Arc::new(Mutex::new(record));
@@ -91,7 +96,14 @@ impl Candidate {
             ignores_case,
         };
         let guard = Guard::new(record.clone(), rules, Arc::default());
-        Some(Fetched { record, guard, keeps_modes, others: OnceLock::new() })
+        Some(Fetched {
+            top,
+            record,
+            guard,
+            index: OnceLock::new(),
+            keeps_modes,
+            others: OnceLock::new(),
+        })
     }
 }
 
@@ -129,7 +141,71 @@ impl Fetched {
 
     /// Whether an update that was cut off has left it open which file the copy last had at `path`.
     pub fn is_in_doubt(&self, path: &SharePath) -> bool {
-        self.contents(path).len() > 1
+        match self.contents(path).len() {
+            1 => self.indexed().get(path).is_some_and(|it| !it.is_settled()),
+            count => count > 1,
+        }
+    }
+
+    /// What a change of the file `local` at `path` may replace: just what the copy last had there. `None` if
+    /// that is in doubt, and `local` is not the very file that a download wrote.
+    pub fn expected_at(&self, path: &SharePath, local: &Path) -> Option<Replace> {
+        let (place, mut contents) = (self.guard.place(path), self.contents(path));
+        if self.is_in_doubt(path) {
+            let identity = File::open(local).and_then(|it| Identity::of(&it)).ok();
+            // A disk that keeps no modes does not tell its files apart either.
+            let (identity, record) = (identity.filter(|_| self.keeps_modes)?, self.record.lock());
+            contents.retain(|it| record.has(place, Mark::of_content(*it).written(identity)));
+            if contents.len() != 1 {
+                return None;
+            }
+        }
+        Some(match contents[..] {
+            [only] if only != Mark::FOLDER.content() => Replace::Was(self.base(path, only)),
+            _ => Replace::Nothing,
+        })
+    }
+
+    fn base(&self, path: &SharePath, hash_start: [u8; 10]) -> Base {
+        let executable = match self.indexed().get(path) {
+            Some(&Row { content, state: State::Arriving { executable } })
+                if content == hash_start =>
+            {
+                Some(executable)
+            }
+            _ => self.guard.was_executable(self.guard.place(path)),
+        };
+        Base { hash_start, executable }
+    }
+
+    /// Whether `content` is one of the files that the copy may last have had at `path`.
+    pub fn may_have_had(&self, path: &SharePath, content: Content) -> bool {
+        self.contents(path).into_iter().any(|it| self.base(path, it).is(content))
+    }
+
+    /// `content`, which is at `path`, with the executable bit that it has for the share. A disk that keeps no
+    /// modes cannot change that.
+    pub fn as_meant(&self, path: &SharePath, content: Content) -> Content {
+        let was = self.guard.was_executable(self.guard.place(path));
+        let was = was.filter(|_| !self.keeps_modes && self.had_a_file_at(path));
+        Content { executable: was.unwrap_or(content.executable), ..content }
+    }
+
+    /// Whether `content` at `path` would undo nothing but this copy's own changes.
+    pub fn undoes_only_itself(&self, path: &SharePath, content: Content) -> bool {
+        let had = self.contents(path);
+        self.record.lock().is_own_past((self.guard.place(path), &had), content.hash)
+    }
+
+    /// Call it before the record has the change.
+    fn on_own_change(&self, path: &SharePath, content: Option<Content>) {
+        let had = self.contents(path);
+        self.record.lock().on_own_change((self.guard.place(path), &had), content.map(|it| it.hash));
+    }
+
+    /// Whether it has fetched or submitted some file in `scope`. True also if it has no names to go by.
+    pub fn has_any_of(&self, scope: &Scope) -> bool {
+        !self.has_index() || self.indexed().keys().any(|it| scope.covers(it) && self.knows(it))
     }
 
     /// Whether the record cannot say what this very folder last had at `path`: it is another folder's, or
@@ -151,18 +227,6 @@ impl Fetched {
             && first.parse().is_ok_and(|first| self.knows(&first))
     }
 
-    /// Whether `local` is the very file that some download wrote at `path`, and nobody's work since.
-    pub fn is_as_written(&self, path: &SharePath, content: Content, local: &Path) -> bool {
-        let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
-        let was_executable = self.guard.was_executable(place);
-        let has_new_mode = self.keeps_modes && was_executable == Some(!content.executable);
-        let identity = File::open(local).and_then(|file| Identity::of(&file));
-        let record = self.record.lock();
-        !has_new_mode
-            && !record.has(place, mark.put())
-            && identity.is_ok_and(|it| record.claim(place, mark, it) == Claim::Written)
-    }
-
     /// Whether a download of another share wrote the very file `local` at `path`, and it is unchanged.
     pub fn is_another_shares(&self, path: &SharePath, content: Content, local: &Path) -> bool {
         let others = self.others.get_or_init(|| self.record.lock().of_other_shares());
@@ -178,7 +242,7 @@ impl Fetched {
     pub fn earlier(&self, path: &SharePath, edited: Content) -> Option<Replace> {
         match self.contents(path)[..] {
             [] => self.record.lock().may_have_covered(path).then_some(Replace::NewToCopy),
-            [only] => Some(Replace::IfStartsWith(only)),
+            [only] => Some(Replace::Was(self.base(path, only))),
             _ => Some(Replace::If(edited.hash)),
         }
     }
@@ -200,26 +264,20 @@ impl Fetched {
     /// in the copy, so no download deletes them. If that cannot be saved, a later edit is refused.
     pub fn on_delivered(&self, edits: &[(SharePath, Content)], deleted: &[SharePath]) {
         for path in deleted {
+            self.on_own_change(path, None);
             let (place, mut record) = (self.guard.place(path), self.record.lock());
             for (_, mark, _) in Vec::from_iter(record.marks_at(place)) {
                 record.remove(place, mark);
             }
         }
         for (path, content) in edits {
+            self.on_own_change(path, Some(*content));
             let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
             let is_same = |other: Mark| other.content() == mark.content();
             self.record.lock().settle(place, mark.put(), u64::MAX, is_same);
             self.guard.note_executable(place, Some(content.executable));
         }
         self.guard.save().ok();
-    }
-
-    /// Lets a change replace just what the copy last had at `path`, and nothing if that is in doubt.
-    pub fn expected_at(&self, path: &SharePath) -> Replace {
-        match self.contents(path)[..] {
-            [only] if self.had_a_file_at(path) => Replace::IfStartsWith(only),
-            _ => Replace::Nothing,
-        }
     }
 
     /// Notes that the share has the `items` with these contents, and lacks the `deleted` files. They count as
@@ -230,6 +288,15 @@ impl Fetched {
         deleted: &[SharePath],
     ) -> Result<(), Refusal> {
         for (Item { path, local, kind }, content) in items {
+            let was = |it| Base {
+                hash_start: it,
+                executable: self.guard.was_executable(self.guard.place(path.path())),
+            };
+            if content.is_some_and(|now| {
+                !self.contents(path.path()).into_iter().any(|it| was(it).is(now))
+            }) {
+                self.on_own_change(path.path(), *content);
+            }
             let (path, mut record) = (path.path(), self.record.lock());
             let mark = content.map_or(Mark::FOLDER, |it| Mark::file(it.hash));
             record.settle(self.guard.place(path), as_written(mark, local), u64::MAX, |_| false);
@@ -245,7 +312,7 @@ impl Fetched {
             if let (ItemKind::File(stamp), Some(content)) = (*kind, content) {
                 self.guard.note_executable(self.guard.place(path), Some(content.executable));
                 self.guard.on_placed(path, as_written(mark, local));
-                self.guard.on_stamped(path, stamp, false);
+                self.guard.on_stamped(path, State::File(stamp));
             }
         }
         self.guard.update_index();
@@ -261,16 +328,16 @@ impl Fetched {
     /// Those of `paths` that this copy has never fetched or submitted, as far as it remembers.
     pub fn never_had(&self, mut paths: Vec<SharePath>) -> BTreeSet<SharePath> {
         paths.retain(|path| !self.knows(path));
-        let index = if paths.is_empty() { HashMap::new() } else { self.indexed() };
-        paths.into_iter().filter(|path| !index.contains_key(path)).collect()
+        paths.into_iter().filter(|path| !self.indexed().contains_key(path)).collect()
     }
 
     pub fn has_index(&self) -> bool {
         self.record.lock().index().is_some_and(|it| it.exists())
     }
 
-    pub(crate) fn indexed(&self) -> HashMap<SharePath, Row> {
-        self.record.lock().index().map(|it| it.read()).unwrap_or_default()
+    pub(crate) fn indexed(&self) -> &HashMap<SharePath, Row> {
+        self.index
+            .get_or_init(|| self.record.lock().index().map(|it| it.read()).unwrap_or_default())
     }
 
     /// The same for all names that this disk takes for one.
@@ -299,7 +366,7 @@ impl Fetched {
 
     /// The start of each hash that the copy may last have had at `path`. There are several if an
     /// update was cut off, or was made by release 0.7.
-    fn contents(&self, path: &SharePath) -> Vec<[u8; 10]> {
+    pub(crate) fn contents(&self, path: &SharePath) -> Vec<[u8; 10]> {
         let record = self.record.lock();
         let marks = record.marks_at(self.guard.place(path)).map(|(_, mark, _)| mark);
         Vec::from_iter(BTreeSet::from_iter(marks.filter(was_there).map(Mark::content)))

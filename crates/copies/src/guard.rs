@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io;
+use std::iter::successors;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, OnceLock};
@@ -15,7 +16,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, readlinkat};
 
-use super::index::{self, Row};
+use super::index::{Row, State};
 use super::later::LaterCheck;
 use super::marks::{Claim, Identity, Key, Mark, is_another_users};
 use super::options::{Changes, FindSpared};
@@ -44,8 +45,10 @@ pub(super) struct Guard {
     pub later: LaterCheck,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
-    /// How each of those files looked then, and whether it is a link.
-    stamped: Mutex<Vec<(SharePath, Option<index::Stamp>, bool)>>,
+    /// How each of those files and links looked then.
+    stamped: Mutex<Vec<(SharePath, State)>>,
+    /// The rows that the index must have before the next names change.
+    unsettled: Mutex<Vec<(SharePath, Row)>>,
     /// The marks of what has been deleted.
     gone: Mutex<Vec<(Place, Mark)>>,
     /// Each name that has been deleted, also in a folder that went whole.
@@ -101,6 +104,7 @@ impl Guard {
             later: LaterCheck::default(),
             placed,
             stamped: Mutex::default(),
+            unsettled: Mutex::default(),
             gone,
             deleted: Mutex::default(),
             in_the_way,
@@ -207,8 +211,27 @@ impl Guard {
         self.placed.lock().push((self.place(path), mark));
     }
 
-    pub fn on_stamped(&self, path: &SharePath, stamp: Option<index::Stamp>, is_link: bool) {
-        self.stamped.lock().push((path.clone(), stamp, is_link));
+    pub fn on_stamped(&self, path: &SharePath, state: State) {
+        self.stamped.lock().push((path.clone(), state));
+    }
+
+    /// Marks a file that is about to be named `path`. [`Self::save`] must come before that.
+    pub fn on_arriving(&self, path: &SharePath, mark: Mark, executable: bool) {
+        self.mark(path, mark);
+        let row = Row { content: mark.content(), state: State::Arriving { executable } };
+        self.unsettled.lock().push((path.clone(), row));
+    }
+
+    /// Notes that `path` is about to be deleted, so that its absence is not taken for the user's doing.
+    pub fn on_leaving(&self, path: &SharePath) {
+        self.add_to_index(&[(path.clone(), Row { content: [0; 10], state: State::Leaving })]);
+    }
+
+    fn add_to_index(&self, rows: &[(SharePath, Row)]) {
+        let record = self.record.lock();
+        if let Some(index) = record.index().filter(|it| !rows.is_empty() || !it.exists()) {
+            index.add(rows, |path| record.knows(self.place(path))).ok();
+        }
     }
 
     /// Adds the files that are in place to the copy's index, which is only an aid.
@@ -216,15 +239,11 @@ impl Guard {
         let stamped = std::mem::take(&mut *self.stamped.lock());
         let placed =
             HashMap::<_, _>::from_iter(self.placed.lock().iter().map(|it| (it.0.key(), it.1)));
-        let row = |(path, stamp, is_link): (SharePath, _, _)| {
+        let row = |(path, state): (SharePath, _)| {
             let content = placed.get(&self.place(&path).key())?.content();
-            Some((path, Row { content, stamp, is_link }))
+            Some((path, Row { content, state }))
         };
-        let (rows, record) =
-            (Vec::from_iter(stamped.into_iter().filter_map(row)), self.record.lock());
-        if let Some(index) = record.index().filter(|it| !rows.is_empty() || !it.exists()) {
-            index.add(&rows, |path| record.knows(self.place(path))).ok();
-        }
+        self.add_to_index(&Vec::from_iter(stamped.into_iter().filter_map(row)));
     }
 
     /// Whether the share had the file at `place` executable when the copy last followed it in that.
@@ -271,6 +290,11 @@ impl Guard {
 
     /// Makes the marks durable. If the download can do without, it only reports a failure.
     pub fn save(&self) -> Result<(), Refusal> {
+        let mut unsettled = self.unsettled.lock();
+        if !unsettled.is_empty() {
+            self.add_to_index(&std::mem::take(&mut *unsettled));
+        }
+        drop(unsettled);
         let saved = self.record.lock().save();
         if self.rules.needs_record {
             return saved;
@@ -293,6 +317,22 @@ impl Guard {
         }
         drop((record, written));
         self.save()
+    }
+
+    /// [Settles](Self::settle) just the files and links that a failed download has put in place. `sync` makes
+    /// the names in one folder durable.
+    pub fn settle_arrived(
+        &self,
+        sync: impl FnMut(&SharePath) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let arrived = Vec::from_iter(self.stamped.lock().iter().map(|it| it.0.clone()));
+        let folders = arrived.iter().flat_map(|it| successors(it.parent(), SharePath::parent));
+        BTreeSet::from_iter(folders).iter().try_for_each(sync)?;
+        let keys = HashSet::<_>::from_iter(arrived.iter().map(|it| self.place(it).key()));
+        for marks in [&self.placed, &self.gone] {
+            marks.lock().retain(|it| keys.contains(&it.0.key()));
+        }
+        self.settle()
     }
 
     fn judge(

@@ -1,8 +1,9 @@
 //! The names of a copy's files, and how each looked when its bytes were last known.
 //!
 //! The [record](super::record) has only hashes of paths, so it cannot name a file that has gone, and it
-//! has no times. The index only saves work and supplies names: the record decides. So it is never synced,
-//! and a row that is lost or damaged costs a hash, or leaves a deletion unseen until the next download.
+//! has no times. The index is never synced: a row that is lost or damaged costs a hash, or leaves a deletion
+//! unseen until the next download. A download adds a row before it changes a name, and another once that is
+//! durable, so the index also shows where one was cut off.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -24,19 +25,43 @@ const HEAD_BYTES: usize = 17;
 /// The file is rewritten once it has twice that length, and this much more.
 const SPARE_BYTES: u64 = 1 << 20;
 
-/// Stands in the place of a link's stamp.
-const LINK: &str = "link";
+/// The word that stands in the place of a stamp, for each state that has none.
+const WORDS: [(State, &str); 5] = [
+    (State::File(None), ""),
+    (State::Link, "link"),
+    (State::Arriving { executable: false }, "arriving"),
+    (State::Arriving { executable: true }, "arriving+x"),
+    (State::Leaving, "leaving"),
+];
 
 /// Changes whenever a file does.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Stamp([u8; 12]);
 
-/// The start of a file's hash, and the stamp at which it had that.
+/// The start of a file's hash, and what is known of that file.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Row {
     pub content: [u8; 10],
-    pub stamp: Option<Stamp>,
-    pub is_link: bool,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum State {
+    /// It had the content at this stamp.
+    File(Option<Stamp>),
+    Link,
+    /// A download was about to give it the name.
+    Arriving {
+        executable: bool,
+    },
+    /// A download was about to delete it.
+    Leaving,
+}
+
+impl Row {
+    pub fn is_settled(&self) -> bool {
+        matches!(self.state, State::File(_) | State::Link)
+    }
 }
 
 /// A log of rows, each ended by a NUL. A later row of a path replaces an earlier one.
@@ -101,9 +126,11 @@ impl Index {
 }
 
 fn encode<'a>(rows: impl Iterator<Item = (&'a SharePath, &'a Row)>) -> Vec<u8> {
-    let text = |(path, Row { content, stamp, is_link }): (&SharePath, &Row)| {
-        let stamp = stamp.map(|it| hex::encode(it.0)).unwrap_or_default();
-        let stamp = if *is_link { LINK } else { &stamp };
+    let text = |(path, Row { content, state }): (&SharePath, &Row)| {
+        let stamp = match state {
+            State::File(Some(stamp)) => hex::encode(stamp.0),
+            _ => WORDS.iter().filter(|it| it.0 == *state).map(|it| it.1).collect(),
+        };
         format!("{} {stamp} {}\0", hex::encode(content), path.as_str())
     };
     rows.map(text).collect::<String>().into_bytes()
@@ -113,8 +140,9 @@ fn decode(row: &[u8]) -> Option<(SharePath, Row)> {
     let mut parts = str::from_utf8(row).ok()?.splitn(3, ' ');
     let content = hex::FromHex::from_hex(parts.next()?).ok()?;
     let stamp = parts.next()?;
-    let (stamp, is_link) = (hex::FromHex::from_hex(stamp).ok().map(Stamp), stamp == LINK);
-    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, stamp, is_link }))
+    let stamped = || Some(State::File(Some(Stamp(hex::FromHex::from_hex(stamp).ok()?))));
+    let state = WORDS.iter().find(|it| it.1 == stamp).map(|it| it.0).or_else(stamped)?;
+    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, state }))
 }
 
 #[cfg(test)]
@@ -128,7 +156,7 @@ mod tests {
         let row = |path: &str, take| {
             (
                 path.parse().unwrap(),
-                Row { content: [take; 10], stamp: Some(Stamp([take; 12])), is_link: false },
+                Row { content: [take; 10], state: State::File(Some(Stamp([take; 12]))) },
             )
         };
         index.add(&[row("a b\nc", 1), row("gone", 1)], |_| true).unwrap();

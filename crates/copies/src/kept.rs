@@ -30,7 +30,7 @@ use super::shortfall::{Scopes, Shortfall, all_folders};
 use super::sweep::Sweep;
 use super::tidy::Tidy;
 use super::visit::Visit;
-use super::{Existing, Progress, base};
+use super::{Existing, Progress, base, sending};
 use crate::{Inventory, Remote};
 
 /// A folder that holds what a capability shows. It deletes only what it wrote itself, and only
@@ -56,6 +56,8 @@ pub struct KeptCopy {
     /// The working names of files that failed, and which a later version may not want.
     abandoned: HashSet<String>,
     has_succeeded: bool,
+    /// Of the download that is under way.
+    writing: Option<Destination>,
     share: OnceCell<(ShareId, Origin)>,
 }
 
@@ -127,6 +129,7 @@ impl KeptCopy {
             share: OnceCell::new(),
             abandoned: HashSet::new(),
             has_succeeded: false,
+            writing: None,
         }
     }
 
@@ -193,6 +196,7 @@ impl KeptCopy {
         if !self.destination.exists() {
             return Ok(());
         }
+        sending::settle_in(&self.destination, version).await?;
         let record = self.record(version).await?;
         if self.record.replace(record.clone()).is_some_and(|last| !Arc::ptr_eq(&last, &record)) {
             // Another folder has taken the path.
@@ -225,6 +229,7 @@ impl KeptCopy {
     /// The part of [`Self::recognise`] that a [download](Self::download) needs too. For most folders it
     /// asks the group nothing.
     pub async fn recall_modes(&self, version: &impl Remote) -> Result<(), Refusal> {
+        sending::settle_in(&self.destination, version).await?;
         let places = version.cache_dir().zip(self.destination.canonicalize().ok());
         if places.is_some_and(|(cache_dir, top)| Record::any_lacks_modes(cache_dir, &top)) {
             self.recall_modes_into(&self.record(version).await?, version).await?;
@@ -272,6 +277,29 @@ impl KeptCopy {
     pub async fn download(
         &mut self,
         version: &impl Remote,
+        inventory: Inventory,
+        report: impl FnMut(&Progress),
+        stop: impl Future<Output = ()>,
+    ) -> Result<Updated, Refusal> {
+        let result = self.try_to_download(version, inventory, report, stop).await;
+        self.after(result).await
+    }
+
+    /// The record must say what a failed download has put in place, as the user may edit or delete that.
+    async fn after(&mut self, result: Result<Updated, Refusal>) -> Result<Updated, Refusal> {
+        if let Some(to) = self.writing.take().filter(|_| result.is_err()) {
+            let settle = move || {
+                to.guard.iter().try_for_each(|it| it.settle_arrived(|at| to.sync_folder(at)))
+            };
+            // Those files are otherwise in doubt, as after a kill.
+            blocking(settle).await.ok();
+        }
+        result
+    }
+
+    async fn try_to_download(
+        &mut self,
+        version: &impl Remote,
         mut inventory: Inventory,
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
@@ -295,6 +323,16 @@ impl KeptCopy {
     /// After a failure, call it again with
     /// that version or a later one.
     pub async fn update(
+        &mut self,
+        version: &impl Remote,
+        report: impl FnMut(&Progress),
+        stop: impl Future<Output = ()>,
+    ) -> Result<Updated, Refusal> {
+        let result = self.try_to_update(version, report, stop).await;
+        self.after(result).await
+    }
+
+    async fn try_to_update(
         &mut self,
         version: &impl Remote,
         report: impl FnMut(&Progress),
@@ -439,8 +477,18 @@ impl KeptCopy {
     ) -> Result<(Visit, Progress), Refusal> {
         if self.is_for_editing && self.destination.exists() {
             let (record, top) = (self.record(version).await?, self.destination.clone());
-            inventory =
-                blocking(move || Ok(without_unchanged(inventory, &record.lock(), &top))).await?;
+            let held = version.terms().await?.scope;
+            let narrow = move || {
+                let mut record = record.lock();
+                record.refresh();
+                let is_there =
+                    |path: &SharePath| top.join(path.as_str()).symlink_metadata().is_ok();
+                if record.is_new() && inventory.files.iter().any(|it| is_there(&it.0)) {
+                    record.doubt_all_in(&top, &held);
+                }
+                Ok(without_unchanged(inventory, &record, &top))
+            };
+            inventory = blocking(narrow).await?;
         }
         let (mut wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
         let mut sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
@@ -506,7 +554,9 @@ impl KeptCopy {
             self.record = Some(record);
         }
         self.record = Some(self.record(version).await?);
-        self.look(version, purpose, inventory, self.changes.clone()).await
+        let visit = self.look(version, purpose, inventory, self.changes.clone()).await?;
+        self.writing = Some(visit.to.clone());
+        Ok(visit)
     }
 
     async fn look(
@@ -636,11 +686,12 @@ fn without_unchanged(mut inventory: Inventory, record: &Record, top: &Path) -> I
     let index = record.index().map(|it| it.read()).unwrap_or_default();
     inventory.files.retain(|(path, file)| {
         let (place, content) = (Place::of(path, false), Mark::file(file.hash).content());
-        let is_unchanged = index.get(path).is_some_and(|it| it.content == content)
-            && record.knows(place)
-            && record.doubts_at(place).next().is_none()
-            && record.marks_at(place).all(|(_, mark, _)| mark.content() == content)
-            && record.has(place.of_mode(), Mark::EXECUTABLE) == file.attributes.executable;
+        let is_unchanged =
+            index.get(path).is_some_and(|it| it.is_settled() && it.content == content)
+                && record.knows(place)
+                && record.doubts_at(place).next().is_none()
+                && record.marks_at(place).all(|(_, mark, _)| mark.content() == content)
+                && record.has(place.of_mode(), Mark::EXECUTABLE) == file.attributes.executable;
         !(is_unchanged && top.join(path.as_str()).symlink_metadata().is_ok_and(|it| it.is_file()))
     });
     inventory

@@ -80,6 +80,10 @@ impl Mark {
         Self(std::array::from_fn(|at| hash.0[at]))
     }
 
+    pub(crate) fn of_content(content: [u8; CONTENT_BYTES]) -> Self {
+        Self(std::array::from_fn(|at| content.get(at).copied().unwrap_or(0)))
+    }
+
     pub(crate) fn link(target: &[u8]) -> Self {
         Self::file(Hash(blake3::derive_key("countdown copy link", target)))
     }
@@ -98,6 +102,16 @@ impl Mark {
     /// A put has sent this content, or an edit of it. To a download it is merely found.
     pub(crate) fn put(self) -> Self {
         self.with(b"put")
+    }
+
+    /// At a path's place for the copy's own past: its last delivery left this content there.
+    pub(crate) fn delivered(self) -> Self {
+        self.with(b"delivered")
+    }
+
+    /// At the same place: one of its deliveries has replaced or deleted this content.
+    pub(crate) fn past(self) -> Self {
+        self.with(b"past")
     }
 
     pub fn listed(self) -> Self {

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use super::Existing;
 use super::attributes::{timestamps, where_possible};
 use super::destination::{Destination, LastFolder, taken};
+use super::index::State;
 use super::marks::{Claim, Identity, Mark};
 use super::working::{look, names_in, open_in, rename_if_free};
 use crate::Inventory;
@@ -120,7 +121,7 @@ impl Destination {
         if let Some(guard) = &self.guard {
             let there = open_in(&folder, name, OFlags::PATH);
             let identity = there.and_then(|it| Identity::within(&folder, &it)).map_err(failed)?;
-            guard.on_stamped(path, None, true);
+            guard.on_stamped(path, State::Link);
             if !guard.on_found(path, Mark::link(link.target().as_bytes()), identity) {
                 return Ok(());
             }

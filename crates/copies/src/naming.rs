@@ -37,7 +37,7 @@ impl Destination {
         let identity = Identity::once_given(file, entry.attributes)
             .map_err(|error| self.refusal(path, error))?;
         let mark = Mark::file(entry.hash).written(identity);
-        guard.mark(path, mark);
+        guard.on_arriving(path, mark, entry.attributes.executable);
         Ok(mark)
     }
 

@@ -25,6 +25,8 @@ use super::index::Index;
 use super::lock::lock;
 use super::marks::{Claim, Identity, Key, Mark};
 
+/// The folder in the cache that has each copy's unfinished submission.
+pub(super) const SUBMISSIONS: &str = "submissions";
 const MAGIC: &[u8] = b"countdown copy 1\n";
 const ADD: u8 = b'+';
 const DROP: u8 = b'-';
@@ -86,6 +88,11 @@ impl Place {
     fn of_coverage(path: &str) -> Self {
         let hash = blake3::derive_key("countdown copy coverage", path.as_bytes());
         Self::from_key(Mark::file(Hash(hash)).0)
+    }
+
+    /// Where the record has the contents that the copy has itself taken from this path in the share.
+    pub fn of_own_past(self) -> Self {
+        Self::from_key(Mark::file(Hash(blake3::derive_key("countdown copy past", &self.key()))).0)
     }
 
     /// Where the record says that its marks here may not describe this folder.
@@ -173,6 +180,28 @@ impl Record {
         }
     }
 
+    /// For the first update of a folder that has some of the share's files already. It may be a copy of any
+    /// version, so none of its files in `scope` is known to be new.
+    pub fn doubt_all_in(&mut self, folder: &Path, scope: &Scope) {
+        let path_of =
+            |file: &Path| file.strip_prefix(folder).ok()?.to_str()?.parse::<SharePath>().ok();
+        // `submit` fails by itself at what cannot be searched.
+        _ = deep::walk(folder, |file, status| {
+            let Some(path) = path_of(file) else { return Ok(false) };
+            if !status.is_dir() && scope.covers(&path) {
+                self.add(Place::of(&path, false).of_doubts(), Mark::UNCONFIRMED);
+            }
+            Ok(scope.reveals(&path))
+        });
+    }
+
+    /// Whether no download has put or found a file in the folder.
+    pub fn is_new(&self) -> bool {
+        !self.all().any(|(_, mark)| {
+            mark.has_content() && mark.claim(mark, Identity::default()) >= Claim::Found
+        })
+    }
+
     /// The marks that say why those at `place` may not describe this folder.
     pub fn doubts_at(&self, place: Place) -> impl Iterator<Item = Mark> {
         self.marks_at(place.of_doubts()).map(|it| it.1)
@@ -235,6 +264,11 @@ impl Record {
 
     pub fn index(&self) -> Option<Index> {
         Index::beside(&self.log.as_ref()?.path)
+    }
+
+    /// Where its unfinished submission is noted.
+    pub fn sending(&self) -> Option<PathBuf> {
+        sending_beside(&self.log.as_ref()?.path)
     }
 
     pub fn is_of(&self, identity: Identity) -> bool {
@@ -509,6 +543,10 @@ pub(super) fn recorded_shares(cache_dir: &Path, folder: &Path) -> BTreeSet<Share
     cache_dir.join("copies").read_dir().into_iter().flatten().flatten().filter_map(share).collect()
 }
 
+fn sending_beside(record: &Path) -> Option<PathBuf> {
+    Some(record.parent()?.parent()?.join(SUBMISSIONS).join(record.file_name()?))
+}
+
 fn folder_of(record: &Path) -> Option<PathBuf> {
     Some(std::ffi::OsStr::from_bytes(header_of(record)?.strip_prefix(MAGIC)?).into())
 }
@@ -554,6 +592,7 @@ fn prune(records: &Path, new: &Path) -> io::Result<()> {
     for (_, path) in orphans.iter().rev().skip(MAX_ORPHANS) {
         fs::remove_file(path).ok();
         Index::beside(path).into_iter().for_each(Index::delete);
+        sending_beside(path).into_iter().for_each(|it| _ = fs::remove_file(it));
     }
     Ok(())
 }

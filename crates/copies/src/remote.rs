@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_content::{Entry, FileEntry, Kind, Modified, Probe, ProvenRuns};
 use countdown_model::refill::Terms;
+use countdown_model::writing::DeliveryName;
 use countdown_model::{GroupId, Hash, Origin, Refusal, Scope, ShareId, SharePath};
 use countdown_publishing::{LaterWork, Record};
 use countdown_scheduler::Depth;
@@ -100,6 +101,12 @@ pub trait Remote: Clone + Send + Sync + 'static {
         record: Record,
         overwrites: bool,
     ) -> impl Future<Output = Result<LaterWork, Refusal>> + Send;
+
+    /// Whether this device's delivery with that `name` is published. If not, it never will be.
+    fn settle_delivery(
+        &self,
+        name: DeliveryName,
+    ) -> impl Future<Output = Result<bool, Refusal>> + Send;
 
     /// Where the device keeps its cached listings, and the records of its copies.
     fn cache_dir(&self) -> Option<&Path>;

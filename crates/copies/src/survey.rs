@@ -12,7 +12,7 @@ use countdown_model::{Refusal, SharePath, escape};
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, openat, statat};
 
 use super::fetched::Fetched;
-use super::index::{Row, Stamp};
+use super::index::{Row, Stamp, State};
 use super::item::{Item, ItemKind};
 
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub struct Survey {
     pub missing: Vec<SharePath>,
     /// The same for links.
     pub missing_links: Vec<SharePath>,
+    /// The missing files that a download was bringing when it was cut off. In order.
+    pub unfinished: Vec<SharePath>,
 }
 
 /// What one folder holds.
@@ -33,17 +35,17 @@ struct Listing {
 }
 
 impl Fetched {
-    /// Looks at all that is at or below `within`, in the copy at `top`. It follows no link.
-    pub fn survey(&self, top: &Path, within: &[Spelled]) -> Result<Survey, Refusal> {
+    /// Looks at all that is at or below `within`. It follows no link.
+    pub fn survey(&self, within: &[Spelled]) -> Result<Survey, Refusal> {
         let index = self.indexed();
         let (mut survey, mut seen) = (Survey::default(), HashSet::new());
-        for item in items_at(top, within)? {
+        for item in items_at(&self.top, within)? {
             let path = item.path.path();
             if !seen.insert(self.key(path)) {
                 let why = format!("two names for `{path}` differ only in Unicode form; rename one");
                 return Err(Refusal::BadInput(why));
             }
-            if !self.is_as_it_was(&item, &index) {
+            if !self.is_as_it_was(&item, index) {
                 survey.suspects.push(item);
             }
         }
@@ -53,9 +55,15 @@ impl Fetched {
                 && self.had_a_file_at(path)
                 && !self.has_only_inherited(path)
         };
-        for (path, row) in index.into_iter().filter(|it| is_missing(&it.0)) {
-            if row.is_link { &mut survey.missing_links } else { &mut survey.missing }.push(path);
+        for (path, row) in index.iter().filter(|it| is_missing(it.0)) {
+            match row.state {
+                State::Leaving => {}
+                State::Link => survey.missing_links.push(path.clone()),
+                _ if self.is_in_doubt(path) => survey.unfinished.push(path.clone()),
+                _ => survey.missing.push(path.clone()),
+            }
         }
+        survey.unfinished.sort_unstable();
         survey.missing.sort_unstable();
         survey.missing_links.sort_unstable();
         survey.suspects.sort_unstable_by(|one, other| one.path.cmp(&other.path));
@@ -66,7 +74,9 @@ impl Fetched {
         let path = item.path.path();
         match item.kind {
             ItemKind::File(stamp) => index.get(path).is_some_and(|row| {
-                stamp.is_some() && row.stamp == stamp && self.has_surely(path, row.content)
+                stamp.is_some()
+                    && row.state == State::File(stamp)
+                    && self.has_surely(path, row.content)
             }),
             ItemKind::EmptyFolder => path.is_root() || self.has_folder(path),
             ItemKind::Other => item.local.read_link().is_ok_and(|it| self.has_link(path, &it)),

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "262aab87ff6cd6f848f4e0f0711ab5dbbbb04c0de78c4a627b4899021c7d7d6d",
+        "8e1056a80b51cfd043e88bd3d3876f235e4c5451c2b761d7165f8bd713c0c0b0",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -232,6 +232,8 @@ pub enum Command {
     /// `Issued`: the pooled children that are the holder's further windows. It first makes any that are
     /// allowed and missing.
     OpenWindows { cap: CapId },
+    /// `Settled`. Tells whether the caller's delivery with this name is published. If not, it never will be.
+    SettleDelivery(crate::writing::DeliveryName),
 }
 
 impl Command {
@@ -335,6 +337,9 @@ pub enum Done {
     Started(RunId),
     TeamRemoved(Box<TeamReceipt>),
     Left(Box<LeaveReceipt>),
+    Settled {
+        is_published: bool,
+    },
 }
 
 /// What a device has ended by leaving. It is stored, since that device can ask nothing afterwards.

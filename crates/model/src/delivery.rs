@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{OPERATION_BYTES, PATH_BYTES, STRANGER_FRAME_BYTES};
 pub use crate::spelled::Spelled;
 use crate::upkeep::AwaitedFile;
+use crate::writing::DeliveryName;
 use crate::{Hash, Refusal, Scope, SharePath};
 
 /// What one unit writes. Only a file's last piece is shorter.
@@ -46,8 +47,8 @@ pub enum Replace {
     Own,
     /// Only one whose bytes have this hash. Another's file needs the right to overwrite.
     If(Hash),
-    /// The same, for a hash of which only so much is known.
-    IfStartsWith([u8; 10]),
+    /// Only the file that the writer's copy last had. Another's file needs the right to overwrite.
+    Was(Base),
     /// Any. Another's file needs the right to overwrite.
     Any,
     /// Like [`Self::Own`], for a name that the writer's fetched folder has never had.
@@ -56,7 +57,30 @@ pub enum Replace {
 
 impl Replace {
     pub fn names_a_hash(self) -> bool {
-        matches!(self, Self::If(_) | Self::IfStartsWith(_))
+        matches!(self, Self::If(_) | Self::Was(_))
+    }
+}
+
+/// What a copy remembers of a file that it has fetched or delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub hash_start: [u8; 10],
+    /// `None` in a copy of release 0.6.
+    pub executable: Option<bool>,
+}
+
+impl Base {
+    pub fn of(content: Content) -> Self {
+        let hash_start = std::array::from_fn(|at| content.hash.0[at]);
+        Self { hash_start, executable: Some(content.executable) }
+    }
+
+    pub fn has_bytes(self, hash: Hash) -> bool {
+        hash.0.starts_with(&self.hash_start)
+    }
+
+    pub fn is(self, file: Content) -> bool {
+        self.has_bytes(file.hash) && self.executable.is_none_or(|it| it == file.executable)
     }
 }
 
@@ -96,7 +120,8 @@ impl Action {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToReceiver {
     /// Adds a change to the connection's delivery. The rest of the frame is a file's first piece.
-    Add { id: u64, path: Spelled, action: Action, replace: Replace },
+    /// With `may_revert`, the writer means to bring back bytes that a later version has replaced or deleted.
+    Add { id: u64, path: Spelled, action: Action, replace: Replace, may_revert: bool },
     /// The rest of the frame is the next piece of a file that was answered with `More`.
     Piece { id: u64 },
     /// Answered with `Left`: the frames of `trim` that the changes so far do not name. Of those that
@@ -104,13 +129,20 @@ pub enum ToReceiver {
     ListLeft { id: u64, trim: Scope },
     /// Publishes the delivery. Exactly so many `changes` must have been answered with `Done`.
     /// Whatever the answer, the next `Add` begins another delivery.
-    Commit { id: u64, changes: u64, message: String },
+    Commit { id: u64, changes: u64, message: String, name: Option<DeliveryName> },
     /// Answered once the mirrors have these files, which the writer has delivered. It is free, and may
     /// only follow a request that has succeeded.
     AwaitMirrors { id: u64, files: Vec<AwaitedFile> },
     /// Adds two changes for one unit: it deletes `from`, which has `content`, and writes that at `path`.
     /// No bytes follow.
-    Move { id: u64, from: Spelled, path: Spelled, content: Content, replace: Replace },
+    Move {
+        id: u64,
+        from: Spelled,
+        path: Spelled,
+        content: Content,
+        replace: Replace,
+        may_revert: bool,
+    },
     /// Answered with `Left`: those of these names in the writer's paths that the share excludes. Each
     /// comes with whether it is a folder. Free, as is the refusal of such a name.
     ListExcluded { id: u64, names: Vec<(SharePath, bool)> },

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::escape;
+use crate::{SharePath, escape};
 
 /// `48,000`.
 pub fn number(count: u64) -> String {
@@ -19,6 +19,17 @@ pub fn counted(count: u64, noun: &str) -> String {
         _ if noun == "leaf" => format!("{} leaves", number(count)),
         (_, Some(stem)) => format!("{} {stem}ties", number(count)),
         (_, None) => format!("{} {noun}s", number(count)),
+    }
+}
+
+/// The first few of `paths`, and how many more there are.
+pub fn some_of<'a>(paths: impl IntoIterator<Item = &'a SharePath>) -> String {
+    const SHOWN: usize = 10;
+    let mut paths = paths.into_iter();
+    let first = Vec::from_iter(paths.by_ref().take(SHOWN).map(|path| format!("`{path}`")));
+    match paths.count() {
+        0 => first.join(", "),
+        more => format!("{} and {} more", first.join(", "), number(more as u64)),
     }
 }
 

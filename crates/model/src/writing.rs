@@ -77,7 +77,13 @@ pub struct Delivery {
     /// The deepest path that is, or lies above, all of its paths.
     pub within: SharePath,
     pub message: String,
+    pub name: Option<DeliveryName>,
 }
+
+/// A writer chooses it at random, and stores it before the commit. The group publishes under one name at most
+/// once, and [tells the writer](crate::command::Command::SettleDelivery) whether it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryName(pub u64);
 
 /// The refusal of a read under a write capability.
 pub fn only_writes() -> Refusal {

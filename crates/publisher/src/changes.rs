@@ -7,7 +7,7 @@ use countdown_content::Catalog;
 use countdown_model::words::counted;
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_publishing::{Excludes, FoldersRules, Proposal, Shared};
-use countdown_receiver::Batch;
+use countdown_receiver::{Batch, Reverting};
 
 use super::ignore_texts::as_meant;
 use super::round::proposal;
@@ -23,9 +23,20 @@ pub(super) async fn replaced(
     share: &Name,
     proposal: &Proposal,
     may_revert: bool,
+    delivered: Option<&Batch>,
 ) -> anyhow::Result<Vec<u64>> {
     let found = withdrawals.replacements(&proposal.merge).await?;
-    let undone = proposal.merge.undoing(&found);
+    let mut undone = proposal.merge.undoing(&found);
+    if let Some(batch) = delivered {
+        // What the receiver's folder has seen says nothing of a writer's copy.
+        let mut blamed = proposal.merge.bringing_back(&found);
+        blamed.retain(|it| batch.reverting(it) == Reverting::Refused);
+        if !blamed.is_empty() {
+            let refusal = undoing(blamed.clone(), share);
+            bail!(Undeliverable { refusal, blamed, is_outdated: true });
+        }
+        undone.retain(|it| batch.reverting(it) != Reverting::Allowed);
+    }
     if !undone.is_empty() && !may_revert {
         bail!(undoing(undone, share));
     }
@@ -141,6 +152,7 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, out: Output) {
 pub(super) struct Undeliverable {
     pub refusal: Refusal,
     pub blamed: Vec<SharePath>,
+    pub is_outdated: bool,
 }
 
 impl std::fmt::Display for Undeliverable {
@@ -160,7 +172,11 @@ pub(super) fn require_whole_delivery(
 ) -> anyhow::Result<()> {
     if start.live().is_none() || proposal.is_fresh {
         let refusal = Refusal::BadInput("the share must first be shared from this folder".into());
-        bail!(Undeliverable { refusal, blamed: delivered.overlay.scope().paths().into() });
+        bail!(Undeliverable {
+            refusal,
+            blamed: delivered.overlay.scope().paths().into(),
+            is_outdated: false
+        });
     }
     let blamed = delivered.faults(version, &proposal.merge.changes)?;
     if blamed.is_empty() {
@@ -170,5 +186,5 @@ pub(super) fn require_whole_delivery(
         "the folder and the share differ at {}; share the folder's change first, or fetch the share's",
         named(&blamed)
     ));
-    bail!(Undeliverable { refusal, blamed })
+    bail!(Undeliverable { refusal, blamed, is_outdated: false })
 }

@@ -77,7 +77,9 @@ impl Owner for Deliveries {
         on_a_thread(async move || {
             let file_in = |root| {
                 let kind = library.catalog(share.id, root)?.kind_of(&path)?;
-                Ok::<_, LibraryError>(kind.and_then(|it| it.file()).map(|it| it.hash))
+                Ok::<_, LibraryError>(
+                    kind.and_then(|it| it.file()).map(|it| (it.hash, it.attributes.executable)),
+                )
             };
             let newest = file_in(share.newest.root)?;
             for (earlier, makers) in suspects {
@@ -147,8 +149,8 @@ impl Publisher for InTurn {
             }
             let (announced, shared) = match published.map_err(anyhow::Error::downcast) {
                 Ok(published) => published,
-                Err(Ok(Undeliverable { refusal, blamed })) => {
-                    return Ok(Err(Unpublished { refusal, blamed }));
+                Err(Ok(Undeliverable { refusal, blamed, is_outdated })) => {
+                    return Ok(Err(Unpublished { refusal, blamed, is_outdated }));
                 }
                 Err(Err(other)) => return Err(other),
             };

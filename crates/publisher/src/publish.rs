@@ -211,7 +211,14 @@ impl Share {
 
         let may_revert = self.allow_revert && round.changes.is_none();
         let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
-        let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
+        let replaced = changes::replaced(
+            &withdrawals,
+            &self.name,
+            proposal,
+            may_revert,
+            round.delivered.as_deref(),
+        )
+        .await?;
         block_in_place(|| self.require_latest_work(library, &start, (version.root, proposal)))?;
         if let Some(folders) = &start.rules.folders
             && !(proposal.excluded.is_empty() || scope.covers(&Excludes::FILE.parse()?))

@@ -112,6 +112,7 @@ impl Share {
         if let (Err(LibraryError::Conflicts(paths)), Some(_)) = (&shared, &round.delivered) {
             let refusal = changes::undoing(paths.clone(), &self.name);
             bail!(changes::Undeliverable {
+                is_outdated: false,
                 refusal,
                 blamed: super::wording::deepest(paths.clone())
             });

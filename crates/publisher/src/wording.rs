@@ -6,7 +6,7 @@ use std::sync::Once;
 
 use countdown_content::{DEFAULT_SETTLE, Kind, Progress};
 use countdown_model::SharePath;
-use countdown_model::words::number;
+use countdown_model::words::some_of;
 use indicatif::ProgressBar;
 
 use super::Share;
@@ -17,12 +17,7 @@ pub(super) type Entries = BTreeMap<SharePath, Kind>;
 
 /// The first few of `paths`, for a message.
 pub(crate) fn named(paths: &[SharePath]) -> String {
-    const SHOWN: usize = 10;
-    let first: Vec<_> = paths.iter().take(SHOWN).map(|path| format!("`{path}`")).collect();
-    match paths.len().saturating_sub(SHOWN) {
-        0 => first.join(", "),
-        more => format!("{} and {} more", first.join(", "), number(more as u64)),
-    }
+    some_of(paths)
 }
 
 /// The nearest comes first.

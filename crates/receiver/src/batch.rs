@@ -1,6 +1,6 @@
 //! The deliveries that one version is to have, as their owner's publication sees them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use countdown_content::{Catalog, Kind, LibraryError};
@@ -20,7 +20,7 @@ pub struct Batch {
     pub overlay: Arc<Overlay>,
     /// For the group.
     pub deliveries: Vec<Delivery>,
-    pub(crate) wanted: BTreeMap<SharePath, (Action, Replaceable)>,
+    pub(crate) wanted: BTreeMap<SharePath, Terms>,
     pub(crate) store: Arc<Store>,
     /// That of its intent.
     pub(crate) id: u64,
@@ -28,7 +28,30 @@ pub struct Batch {
     pub(crate) steps: Vec<(Step, bool)>,
 }
 
+/// What the version must and may do at one path.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub action: Action,
+    pub replaceable: Replaceable,
+    /// For a deletion: it fails if the share has lost the file already.
+    pub must_be_there: bool,
+    pub reverting: Reverting,
+}
+
+/// Whether a change may bring back what some version has replaced or deleted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reverting {
+    Refused,
+    /// If a `share` of the receiver's folder could.
+    AsForOwner,
+    Allowed,
+}
+
 impl Batch {
+    pub fn reverting(&self, path: &SharePath) -> Reverting {
+        self.wanted.get(path).map_or(Reverting::AsForOwner, |it| it.reverting)
+    }
+
     /// The paths at which a `version` with these `changes` lacks what was delivered, or does what no writer
     /// may. Either comes of a folder that is behind, or has changes that its owner has not shared.
     pub fn faults(
@@ -37,16 +60,18 @@ impl Batch {
         changes: &[Change],
     ) -> Result<Vec<SharePath>, LibraryError> {
         let is_allowed = |change: &Change| match self.wanted.get(&change.path) {
-            Some((_, replaceable)) => replaceable.allows(change),
+            Some(terms) => terms.replaceable.allows(change),
             None => change.is_an_addition(),
         };
         let mut faults =
             Vec::from_iter(changes.iter().filter(|it| !is_allowed(it)).map(|it| it.path.clone()));
-        for (path, (action, _)) in &self.wanted {
+        let changed = HashSet::<_>::from_iter(changes.iter().map(|it| &it.path));
+        for (path, Terms { action, must_be_there, .. }) in &self.wanted {
             let has_it = match (action, version.kind_of(path)?) {
                 // A disk may set the executable bit as it likes.
                 (Action::Write(it), Some(Kind::File(file))) => file.content() == (it.size, it.hash),
-                (Action::MakeFolder, Some(Kind::Folder(_))) | (Action::Delete, None) => true,
+                (Action::MakeFolder, Some(Kind::Folder(_))) => true,
+                (Action::Delete, None) => !must_be_there || changed.contains(path),
                 _ => false,
             };
             faults.extend((!has_it).then(|| path.clone()));

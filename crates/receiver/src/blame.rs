@@ -3,16 +3,16 @@
 use countdown_model::delivery::Replace;
 use countdown_model::{Hash, Refusal};
 
-use crate::sender::{Overtaken, Sender};
+use crate::sender::{Cause, Overtaken, Sender};
 
 impl Overtaken {
     /// Only a writer that may also read the path learns who.
     pub async fn explained_to(self, sender: &Sender) -> Refusal {
-        let Self { path, expected, is_obstructed, refusal } = self;
+        let Self { path, expected, cause, refusal } = self;
         let (share, owner) = (&sender.store.area.share, &sender.owner);
         if !sender.may_read().await {
             return refusal;
-        } else if is_obstructed {
+        } else if cause == Cause::Obstacle {
             return Refusal::BadInput(format!(
                 "a folder or a link is at `{path}`, or a file or a link is on the way there; use another \
                  name. A file that is to become a folder must first be deleted by a `submit` of its own"
@@ -22,7 +22,7 @@ impl Overtaken {
         let found = newest.get(&path).copied();
         if found == Some(None) {
             return refusal;
-        } else if is_as_expected(expected, found.flatten()) {
+        } else if cause != Cause::Mode && is_as_expected(expected, found.flatten()) {
             return Refusal::BadInput(format!(
                 "the receiver's folder has another `{path}` than the share; ask an \
                  owner to share that folder or bring it up to date"
@@ -35,7 +35,7 @@ impl Overtaken {
         };
         let did = match (found, expected) {
             (None, _) => "deleted",
-            (_, Replace::IfStartsWith(_)) => "changed",
+            (_, Replace::Was(_)) => "changed",
             _ => "added",
         };
         Refusal::BadInput(format!(
@@ -47,7 +47,7 @@ impl Overtaken {
 
 fn is_as_expected(expected: Replace, found: Option<Hash>) -> bool {
     match expected {
-        Replace::IfStartsWith(start) => found.is_some_and(|it| it.0.starts_with(&start)),
+        Replace::Was(base) => found.is_some_and(|it| base.has_bytes(it)),
         _ => found.is_none(),
     }
 }

@@ -9,20 +9,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use countdown_host::durable;
-use countdown_model::delivery::{Action, Content, Replace, Spelled};
+use countdown_model::delivery::{Action, Base, Content, Replace, Spelled};
 use countdown_model::limits::PATH_BYTES;
 use countdown_model::writing::Rights;
 use countdown_model::{Refusal, SharePath};
 use countdown_peer::Permit;
 use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 
-use crate::fitness::takes_name;
+use crate::fitness::{keeps_modes, takes_name};
 use crate::hidden::{Hidden, moved_name, staged_name};
 use crate::notes::{Entry, Written};
 use crate::owner::require_disks;
 use crate::renames::rename_if_free;
 use crate::rules::{Claim, Found, Verdict};
-use crate::sender::{Sender, Stop};
+use crate::sender::{Cause, Sender, Stop};
 use crate::spot::{Hashed, Spot, status_of};
 use crate::staged::Staged;
 use crate::{disk, disowned, old_areas};
@@ -33,6 +33,8 @@ pub struct Change {
     pub path: Spelled,
     pub action: Action,
     pub replace: Replace,
+    /// See [`ToReceiver::Add`](countdown_model::delivery::ToReceiver::Add).
+    pub may_revert: bool,
     /// The file of which the staged one is a second name. The same delivery must delete that.
     pub moved_from: Option<SharePath>,
     /// The file, once it is whole and synced. `None` also if the path had it already.
@@ -61,8 +63,18 @@ enum Begun {
 
 impl Change {
     pub fn new(sender: Arc<Sender>, path: Spelled, action: Action, replace: Replace) -> Self {
-        let (moved_from, staged, hashed, written_elsewhere) = Default::default();
-        Self { sender, path, action, replace, moved_from, staged, hashed, written_elsewhere }
+        let (may_revert, moved_from, staged, hashed, written_elsewhere) = Default::default();
+        Self {
+            sender,
+            path,
+            action,
+            replace,
+            may_revert,
+            moved_from,
+            staged,
+            hashed,
+            written_elsewhere,
+        }
     }
 
     /// Spends a unit on the name, and one on the `first` piece. What an earlier try has staged costs none.
@@ -188,8 +200,12 @@ impl Change {
     pub fn refusal(&self, judged: &Judged) -> Stop {
         let path = self.path.path();
         if !self.is_a_path_on_disk(&judged.spot) {
-            let is_obstructed = matches!(judged.found, Found::Folder | Found::Obstacle);
-            return Stop::conflict(path, self.replace, is_obstructed, judged.claim.refusal(path));
+            let cause = match judged.found {
+                Found::Folder | Found::Obstacle => Cause::Obstacle,
+                found if judged.claim.differs_in_mode(found) => Cause::Mode,
+                _ => Cause::Bytes,
+            };
+            return Stop::conflict(path, self.replace, cause, judged.claim.refusal(path));
         }
         Refusal::BadInput(format!(
             "`{}` is a path on the receiver's disk; grant and put paths from the top of the share",
@@ -311,13 +327,19 @@ impl Change {
     fn judge_at(&mut self, spot: Spot) -> io::Result<Judged> {
         let Self { action, replace, .. } = *self;
         let (rights, own) = (self.sender.writer.rights, self.find_own(&spot));
-        let claim = Claim { action, replace, rights, own };
+        let mut claim = Claim { action, replace, rights, own };
         let found = match spot.is_ignore_file(&self.sender.store.area.top)
             || self.is_a_path_on_disk(&spot)
         {
             true => Found::Obstacle,
             false => spot.found(|size| claim.compares(size), &mut self.hashed)?,
         };
+        if let Replace::Was(base) = replace
+            && claim.differs_in_mode(found)
+            && !keeps_modes(&spot.folder, self.sender.writer.cap)?
+        {
+            claim.replace = Replace::Was(Base { executable: None, ..base });
+        }
         Ok(Judged { verdict: claim.verdict(found), spot, claim, found })
     }
 

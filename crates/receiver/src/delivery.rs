@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use countdown_model::delivery::{Action, Replace};
+use countdown_model::writing::DeliveryName;
 use countdown_model::{Refusal, SharePath};
 use tokio::sync::oneshot;
 
@@ -20,6 +21,7 @@ pub struct Delivery {
     /// No path is within another.
     pub changes: Vec<Change>,
     pub message: String,
+    pub name: Option<DeliveryName>,
 }
 
 /// What a commit did with a delivery's files.
@@ -48,6 +50,7 @@ impl Delivery {
         sender: Arc<Sender>,
         mut changes: BTreeMap<SharePath, Change>,
         message: String,
+        name: Option<DeliveryName>,
     ) -> Result<Self, Refusal> {
         let (mut implied, mut moved) = (BTreeSet::new(), BTreeSet::new());
         for (path, change) in &changes {
@@ -71,7 +74,7 @@ impl Delivery {
             }
         }
         changes.retain(|path, _| !implied.contains(path));
-        Ok(Self { sender, changes: changes.into_values().collect(), message })
+        Ok(Self { sender, changes: changes.into_values().collect(), message, name })
     }
 
     /// Does all that may take long before the turn: it hashes what is in the way, asks who wrote that, and

@@ -10,7 +10,7 @@ use std::path::Path;
 use countdown_host::durable;
 use countdown_model::CapId;
 use countdown_model::delivery::STAGED_PREFIX;
-use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, fchmod, fstat, openat, unlinkat};
 use rustix::io::Errno;
 
 use crate::renames::{rename_if_free, replace};
@@ -48,6 +48,20 @@ pub fn takes_name(folder: &File, name: &str) -> io::Result<bool> {
         Err(Errno::INVAL | Errno::NOENT | Errno::ILSEQ) => Ok(false),
         Err(error) => Err(error.into()),
     }
+}
+
+/// False for a disk that shows every file with one mode, such as exFAT. The trial file is named as above.
+pub fn keeps_modes(folder: &File, cap: CapId) -> io::Result<bool> {
+    let name = format!("{STAGED_PREFIX}trial-{:016x}-{cap}", rand::random::<u64>());
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let file = openat(folder, &name, flags, Mode::from_raw_mode(0o600))?;
+    let takes = |mode| {
+        fchmod(&file, Mode::from_raw_mode(mode)).is_ok()
+            && fstat(&file).is_ok_and(|it| it.st_mode & 0o100 == mode & 0o100)
+    };
+    let keeps = takes(0o700) && takes(0o600);
+    drop(file);
+    Ok(unlinkat(folder, &name, AtFlags::empty()).map(|()| keeps)?)
 }
 
 fn try_all(folder: &File, names: &[String; 4]) -> io::Result<()> {

@@ -67,7 +67,7 @@ use tokio::sync::Semaphore;
 
 pub use self::area::Area;
 use self::arrivals::{Arrival, Arrivals};
-pub use self::batch::Batch;
+pub use self::batch::{Batch, Reverting};
 use self::batches::Batches;
 pub use self::disowned::disown_replaced_files;
 pub use self::folders::{areas, receive};

@@ -23,11 +23,13 @@ pub struct Unpublished {
     pub refusal: Refusal,
     /// The paths that the share cannot take as they are, as far as they are known.
     pub blamed: Vec<SharePath>,
+    /// Whether their only fault is that they bring back what some version has replaced or deleted.
+    pub is_outdated: bool,
 }
 
 impl From<Refusal> for Unpublished {
     fn from(refusal: Refusal) -> Self {
-        Self { refusal, blamed: Vec::new() }
+        Self { refusal, blamed: Vec::new(), is_outdated: false }
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use countdown_model::delivery::{Action, CHANGES, Spelled};
+use countdown_model::delivery::{Action, CHANGES, Replace, Spelled};
 use countdown_model::writing::DELIVERIES_PER_VERSION;
 use countdown_model::{Refusal, SharePath, writing};
 use countdown_publishing::{Overlaid, Overlay};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Reverting, Terms};
 use crate::cases::{NewNames, ignores_case};
 use crate::change::{Change, Judged};
 use crate::delivery::{Delivery, Ready, Tally, new_folders};
@@ -18,7 +18,7 @@ use crate::hidden::replaced_name;
 use crate::locks::Lock;
 use crate::notes::Step;
 use crate::owner::{Hashes, require_disks};
-use crate::rules::{Replaceable, Verdict};
+use crate::rules::Verdict;
 use crate::sender::Stop;
 use crate::spot::Spot;
 use crate::store::Store;
@@ -42,8 +42,7 @@ pub struct Plan {
 /// What the version must have at one path.
 struct Wanted {
     path: Spelled,
-    action: Action,
-    replaceable: Replaceable,
+    terms: Terms,
     source: Overlaid,
 }
 
@@ -134,7 +133,7 @@ fn plan_one(
     let (sender, mut plan) = (delivery.sender.clone(), Plan::default());
     let paths = delivery.changes.iter().map(|it| (it.path.path().clone(), it.action));
     require_disks(&*sender.owner, &sender.store, paths).map_err(disk::refusal)?;
-    let mut new_names = NewNames::default();
+    let (mut new_names, is_alone) = (NewNames::default(), delivery.changes.len() == 1);
     for change in &mut delivery.changes {
         let path = change.path.path().clone();
         let failed = |error| disk::refusal(sender.with_path(&path, error));
@@ -161,9 +160,12 @@ fn plan_one(
             new_names.add(name);
         }
         let spelled = claims.respell(judged.spot.spelling_of(&change.path));
-        plan.add(change, &judged, spelled).map_err(failed)??;
+        plan.add(change, &judged, spelled, is_alone).map_err(failed)??;
     }
-    for Wanted { path, source, .. } in &plan.wanted {
+    // A file that is written may be a deleted one under a new name, edited or not.
+    let writes = plan.steps.iter().any(|it| it.0.action.content().is_some());
+    for Wanted { path, source, terms } in &mut plan.wanted {
+        terms.must_be_there &= writes;
         claims.add(path.path(), *source == Overlaid::AsItIs);
     }
     claims.new_names.append(new_names);
@@ -176,6 +178,7 @@ impl Plan {
         change: &Change,
         judged: &Judged,
         path: Spelled,
+        is_alone: bool,
     ) -> io::Result<Result<(), Stop>> {
         let (Change { sender, action, .. }, Judged { spot, claim, verdict, .. }) = (change, judged);
         let (store, cap, action) = (&sender.store, sender.writer.cap, *action);
@@ -237,12 +240,21 @@ impl Plan {
                 claim.own.zip(action.content()).is_some_and(|(own, it)| own.hash == it.hash);
             self.steps.push((step, was_own));
         }
-        self.wanted.push(Wanted {
-            path,
+        let reverting = if change.may_revert {
+            Reverting::Allowed
+        } else if action != Action::Delete && claim.may_be_outdated(judged.found, is_alone) {
+            Reverting::Refused
+        } else {
+            Reverting::AsForOwner
+        };
+        let must_be_there = action == Action::Delete && matches!(claim.replace, Replace::Was(_));
+        let terms = Terms {
             action,
             replaceable: claim.replaceable(judged.found),
-            source,
-        });
+            must_be_there,
+            reverting,
+        };
+        self.wanted.push(Wanted { path, terms, source });
         Ok(Ok(()))
     }
 }
@@ -251,16 +263,18 @@ impl Plan {
 pub fn batch_of(store: &Arc<Store>, group: &[Planned]) -> Option<Batch> {
     let wanted = group.iter().flat_map(|it| &it.plan.wanted);
     let for_the_group =
-        |Planned { ready: Ready { delivery, .. }, .. }: &Planned| writing::Delivery {
+        |Planned { ready: Ready { delivery, .. }, plan }: &Planned| writing::Delivery {
             cap: delivery.sender.writer.cap,
             within: delivery.within(),
             message: delivery.message.clone(),
+            // A repeat that changes nothing passes, also if the group has its name already.
+            name: delivery.name.filter(|_| !plan.steps.is_empty()),
         };
     Some(Batch {
         overlay: Overlay::new(wanted.clone().map(|it| (it.path.clone(), it.source.clone())))?
             .into(),
         deliveries: group.iter().map(for_the_group).collect(),
-        wanted: wanted.map(|it| (it.path.path().clone(), (it.action, it.replaceable))).collect(),
+        wanted: wanted.map(|it| (it.path.path().clone(), it.terms)).collect(),
         store: store.clone(),
         id: rand::random(),
         steps: group.iter().flat_map(|it| it.plan.steps.clone()).collect(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use countdown_client::Client;
 use countdown_host::Turn;
 use countdown_model::delivery::{Action, Replace};
+use countdown_model::words::some_of;
 use countdown_model::{Backoff, Outcome, Refusal, SharePath};
 use countdown_wire::Home;
 use futures::future::join_all;
@@ -21,7 +22,7 @@ use crate::locks::Lock;
 use crate::notes::Intent;
 use crate::owner::{Confirm, Hashes, Owner, Publisher, Unpublished, require_disks};
 use crate::planning::{self, Claims, Planned};
-use crate::sender::Stop;
+use crate::sender::{Cause, Stop};
 use crate::settling::{self, Settled};
 use crate::store::Store;
 use crate::{disk, folders, old_notes, placing, sweep};
@@ -201,7 +202,7 @@ impl Publishing {
 
     /// For a group that was not published.
     async fn split(&self, mut group: Vec<Planned>, unpublished: Unpublished) -> Vec<Vec<Planned>> {
-        let Unpublished { refusal, blamed } = unpublished;
+        let Unpublished { refusal, blamed, is_outdated } = unpublished;
         let count = group.len();
         let names_a_writer = matches!(refusal, Refusal::Revoked | Refusal::UnknownCapability);
         if !names_a_writer && !matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) {
@@ -229,7 +230,11 @@ impl Publishing {
                 let change = ready.delivery.changes.iter().find(|it| *it.path.path() == path);
                 let expected = change.map_or(Replace::Own, |it| it.replace);
                 drop(plan);
-                ready.answer(Err(Stop::conflict(&path, expected, false, cannot_take(&path))));
+                let stop = match is_outdated {
+                    true => outdated(ready.delivery.paths().filter(|it| blamed.meet(it))).into(),
+                    false => Stop::conflict(&path, expected, Cause::Bytes, cannot_take(&path)),
+                };
+                ready.answer(Err(stop));
             }
         }
         let second = group.split_off(if group.len() == count { count / 2 } else { 0 });
@@ -371,6 +376,14 @@ fn cannot_take(path: &SharePath) -> Refusal {
     Refusal::BadInput(format!(
         "the share cannot take `{path}`, as when it has a file there that the receiver's folder lacks; use \
          another name, or ask its owner to see the log"
+    ))
+}
+
+fn outdated<'a>(paths: impl Iterator<Item = &'a SharePath>) -> Refusal {
+    Refusal::BadInput(format!(
+        "later versions have replaced or deleted these very bytes at {}, so they may come from an old copy; \
+         move them away and run `get --delete`, or add --allow-revert to bring them back",
+        some_of(paths)
     ))
 }
 

@@ -68,6 +68,24 @@ impl Claim {
         }
     }
 
+    /// Whether `found` is the file that the writer's copy had, but for its executable bit.
+    pub fn differs_in_mode(&self, found: Found) -> bool {
+        matches!((self.replace, found), (Replace::Was(base), Found::File(Some(there)))
+            if base.has_bytes(there.hash) && !base.is(there))
+    }
+
+    /// Whether the file may come from an old copy, so that it must not bring back what a version has replaced.
+    /// Whoever sends one file by itself, or states a hash, has chosen it.
+    pub fn may_be_outdated(&self, found: Found, is_alone: bool) -> bool {
+        let is_anothers =
+            || Self { replace: Replace::Own, ..*self }.verdict(found) == Verdict::Conflict;
+        match self.replace {
+            Replace::Was(_) | Replace::Nothing | Replace::NewToCopy => true,
+            Replace::Any => !is_alone && is_anothers(),
+            Replace::Own | Replace::If(_) => false,
+        }
+    }
+
     /// Whether the verdict depends on the bytes of a file of this size. Others need no hashing.
     pub fn compares(&self, size: u64) -> bool {
         [self.action.content(), self.own].iter().flatten().any(|it| it.size == size)
@@ -95,12 +113,11 @@ impl Claim {
     fn may_replace(&self, there: Option<Content>) -> bool {
         let is_own = there.zip(self.own).is_some_and(|(there, own)| there.hash == own.hash);
         let is_entitled = is_own || self.rights == Rights::Overwrite;
-        let starts_with = |start: &[u8]| there.is_some_and(|it| it.hash.0.starts_with(start));
         match self.replace {
             Replace::Nothing => false,
             Replace::Own | Replace::NewToCopy => is_own,
-            Replace::If(hash) => is_entitled && starts_with(&hash.0),
-            Replace::IfStartsWith(start) => is_entitled && starts_with(&start),
+            Replace::If(hash) => is_entitled && there.is_some_and(|it| it.hash == hash),
+            Replace::Was(base) => is_entitled && there.is_some_and(|it| base.is(it)),
             Replace::Any => is_entitled,
         }
     }
@@ -112,7 +129,7 @@ impl Claim {
             (true, Replace::Any) => "use another name",
             (true, Replace::NewToCopy) => {
                 "this folder has not fetched what is there, so move yours away, `get` the folder, and \
-                 compare them. To replace that file unseen, put a copy of yours"
+                 compare them. To replace that file unseen, add --allow-revert"
             }
             (true, _) => "use another name, or `put --replace`",
             (false, Replace::Any | Replace::NewToCopy) => {
@@ -120,11 +137,11 @@ impl Claim {
             }
             (false, _) => "use another name, or `put --replace` under a grant with --overwrite",
         };
-        let is_of_a_copy = matches!(self.replace, Replace::IfStartsWith(_));
+        let is_of_a_copy = matches!(self.replace, Replace::Was(_));
         Refusal::BadInput(match (self.replace.names_a_hash(), self.action) {
             (true, _) if may_overwrite && is_of_a_copy => format!(
                 "`{path}` has been changed or deleted since this folder had it; move yours away, `get` \
-                 the folder, and redo your change. To undo that work instead, put a copy of your file"
+                 the folder, and redo your change. To undo that work instead, use `put --replace --allow-revert`"
             ),
             (true, _) if may_overwrite => format!(
                 "`{path}` does not have the expected hash, as when someone has changed or deleted it; fetch \
@@ -156,6 +173,8 @@ pub fn require_no_frame(path: &SharePath, is_folder: bool, scope: &Scope) -> Res
 
 #[cfg(test)]
 mod tests {
+    use countdown_model::delivery::Base;
+
     use super::*;
 
     fn content(byte: u8) -> Content {
@@ -165,7 +184,7 @@ mod tests {
     /// Every way to ask for the file `content(1)`.
     fn claims() -> impl Iterator<Item = Claim> {
         let named =
-            [2, 3].map(|it| [Replace::If(content(it).hash), Replace::IfStartsWith([it; 10])]);
+            [2, 3].map(|it| [Replace::If(content(it).hash), Replace::Was(Base::of(content(it)))]);
         let replaces = [Replace::Nothing, Replace::Own, Replace::NewToCopy, Replace::Any]
             .into_iter()
             .chain(named.concat());
@@ -184,12 +203,24 @@ mod tests {
             let is_own = claim.own == Some(there);
             let expected = match (claim.replace, claim.rights) {
                 (Replace::If(hash), _) if hash != there.hash => Verdict::Conflict,
-                (Replace::IfStartsWith([3, ..]) | Replace::Nothing, _) => Verdict::Conflict,
+                (Replace::Was(Base { hash_start: [3, ..], .. }) | Replace::Nothing, _) => {
+                    Verdict::Conflict
+                }
                 _ if is_own => Verdict::Replace,
                 (Replace::Own | Replace::NewToCopy, _) | (_, Rights::Create) => Verdict::Conflict,
                 _ => Verdict::Replace,
             };
             assert_eq!(claim.verdict(Found::File(Some(there))), expected, "{claim:?}");
+        }
+    }
+
+    #[test]
+    fn a_base_with_another_executable_bit_is_a_conflict() {
+        let (replace, there) = (Replace::Was(Base::of(content(2))), content(2));
+        for action in [Action::Write(content(1)), Action::Delete] {
+            let claim = Claim { action, replace, rights: Rights::Overwrite, own: Some(there) };
+            let found = Found::File(Some(Content { executable: true, ..there }));
+            assert!(claim.verdict(found) == Verdict::Conflict && claim.differs_in_mode(found));
         }
     }
 

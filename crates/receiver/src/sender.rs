@@ -30,24 +30,29 @@ pub enum Stop {
 pub struct Overtaken {
     pub path: SharePath,
     pub expected: Replace,
-    /// The folder has neither a file there, nor room for one.
-    pub is_obstructed: bool,
+    pub cause: Cause,
     /// It tells nothing of what is there, or who put it there.
     pub refusal: Refusal,
 }
 
+/// How a path differs from what a change expected.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cause {
+    /// It has other bytes, or none.
+    Bytes,
+    /// Only the executable bit differs.
+    Mode,
+    /// The folder has neither a file there, nor room for one.
+    Obstacle,
+}
+
 impl Stop {
     /// For a change at `path` that could not replace what it `expected`.
-    pub fn conflict(
-        path: &SharePath,
-        expected: Replace,
-        is_obstructed: bool,
-        refusal: Refusal,
-    ) -> Self {
+    pub fn conflict(path: &SharePath, expected: Replace, cause: Cause, refusal: Refusal) -> Self {
         match expected {
-            Replace::IfStartsWith(_) | Replace::Nothing | Replace::NewToCopy => Self::Overtaken(
-                Overtaken { path: path.clone(), expected, is_obstructed, refusal }.into(),
-            ),
+            Replace::Was(_) | Replace::Nothing | Replace::NewToCopy => {
+                Self::Overtaken(Overtaken { path: path.clone(), expected, cause, refusal }.into())
+            }
             _ => Self::Refused(refusal),
         }
     }

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_model::delivery::{Action, FromReceiver, Replace, Spelled, ToReceiver};
+use countdown_model::delivery::{Action, Base, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::upkeep::AwaitedFile;
+use countdown_model::writing::DeliveryName;
 use countdown_model::{Refusal, Scope, SharePath, delivery, limits};
 use countdown_peer::Writer;
 use countdown_publishing::Excludes;
@@ -152,16 +153,17 @@ impl Session {
         let (message, piece) = decode(&frame)?;
         let piece = frame.slice(frame.len() - piece.len()..);
         match message {
-            ToReceiver::Add { id, path, action, replace } => {
-                self.on_add(self.ticket(id).await, (path, action, replace), piece).await?;
+            ToReceiver::Add { id, path, action, replace, may_revert } => {
+                let change = self.admit(path, action, replace, may_revert);
+                self.on_add(self.ticket(id).await, (action, change), piece).await?;
             }
-            ToReceiver::Move { id, from, path, content, replace } => {
+            ToReceiver::Move { id, from, path, content, replace, may_revert } => {
                 if self.added.lock().len() >= delivery::CHANGES {
                     return Err(misuse("a delivery has too many changes"));
                 }
-                let moved = Replace::IfStartsWith(std::array::from_fn(|at| content.hash.0[at]));
-                let deletion = self.admit(from, Action::Delete, moved);
-                let change = self.admit(path, Action::Write(content), replace);
+                let deletion =
+                    self.admit(from, Action::Delete, Replace::Was(Base::of(content)), false);
+                let change = self.admit(path, Action::Write(content), replace, may_revert);
                 let (ticket, turn) = (self.ticket(id).await, self.turn_to_land().await);
                 let added = self.added.clone();
                 ticket.answer_later(async move {
@@ -186,12 +188,12 @@ impl Session {
             ToReceiver::ListLeft { id, trim } => {
                 self.ticket(id).await.answer_later(self.list_left(id, trim))
             }
-            ToReceiver::Commit { id, changes, message } => {
+            ToReceiver::Commit { id, changes, message, name } => {
                 let added = std::mem::take(&mut *self.added.lock());
                 if added.is_empty() || added.len() as u64 != changes {
                     return Err(misuse("it commits other changes than those that are ready"));
                 }
-                self.ticket(id).await.answer_later(self.commit(id, added, message));
+                self.ticket(id).await.answer_later(self.commit(id, added, message, name));
             }
             // Only a success allows the next, so a wrong guess at what the share has costs a unit.
             ToReceiver::AwaitMirrors { id, files } if self.has_delivered.swap(false, Relaxed) => {
@@ -205,7 +207,7 @@ impl Session {
     async fn on_add(
         &mut self,
         ticket: Ticket,
-        (path, action, replace): (Spelled, Action, Replace),
+        (action, change): (Action, Result<Change, Refusal>),
         first: Bytes,
     ) -> io::Result<()> {
         let is_long = action.content().is_some_and(|it| it.size > delivery::PIECE_BYTES);
@@ -216,7 +218,7 @@ impl Session {
         } else if self.added.lock().len() >= delivery::CHANGES {
             return Err(misuse("a delivery has too many changes"));
         }
-        match self.admit(path, action, replace) {
+        match change {
             Err(refusal) => ticket.answer(Err(refusal.into())).await,
             Ok(mut change) if is_long => match change.begin(first).await {
                 Ok(Some(staged)) => {
@@ -297,6 +299,7 @@ impl Session {
         id: u64,
         added: BTreeMap<SharePath, Change>,
         message: String,
+        name: Option<DeliveryName>,
     ) -> impl Future<Output = Result<FromReceiver, Stop>> + use<> {
         let gate = self.gate().map(|it| (it.sender.clone(), it.inbox.publishing.clone()));
         let (replies, confirmed) = (self.replies.clone(), self.confirmed.clone());
@@ -304,7 +307,7 @@ impl Session {
         async move {
             let ((sender, publishing), (reply, replied)) = (gate?, oneshot::channel());
             delivery::require_short_message(&message)?;
-            let delivery = Delivery::new(sender.clone(), added, message)?.prepare().await?;
+            let delivery = Delivery::new(sender.clone(), added, message, name)?.prepare().await?;
             publishing.send(Ready { delivery, reply }).ok();
             let answer = replied.await.map_err(|_| Refusal::NoPeer)?;
             if answer.as_ref().is_err_and(Stop::is_bad_input) {
@@ -365,7 +368,13 @@ impl Session {
     }
 
     /// Judges a name by all that needs no look at the folder.
-    fn admit(&self, spelled: Spelled, action: Action, replace: Replace) -> Result<Change, Refusal> {
+    fn admit(
+        &self,
+        spelled: Spelled,
+        action: Action,
+        replace: Replace,
+        may_revert: bool,
+    ) -> Result<Change, Refusal> {
         delivery::require_writable(&spelled, &self.writer.terms.scope)?;
         let (path, is_folder) = (spelled.path(), action == Action::MakeFolder);
         require_no_frame(path, is_folder, &self.writer.terms.scope)?;
@@ -377,7 +386,9 @@ impl Session {
             let why = format!("the share leaves out `{path}`; give it another name");
             return Err(Refusal::BadInput(why));
         }
-        Ok(Change::new(sender.clone(), spelled, action, replace))
+        let mut change = Change::new(sender.clone(), spelled, action, replace);
+        change.may_revert = may_revert;
+        Ok(change)
     }
 
     async fn ticket(&self, id: u64) -> Ticket {

@@ -21,6 +21,7 @@ def delivery(
     *,
     wait: bool = False,
     replace: bool = False,
+    allow_revert: bool = False,
     trim: str | Iterable[str] = (),
     message: str | None = None,
     home: StrPath | None = None,
@@ -33,7 +34,7 @@ def delivery(
     The exception of a refused delivery has it as ``kept_folder``.
     """
     to = [f"--path={os.fspath(path)}"] if path else []
-    options = _writing.options_of(wait=wait, replace=replace, message=message)
+    options = _writing.options_of(wait, replace, allow_revert, message=message)
     options += [f"--trim={it}" for it in ([trim] if isinstance(trim, str) else trim)]
     batch = _Batch(Device.find(home, binary), *to, *options, "--", cap)
     has_ended_cleanly = False

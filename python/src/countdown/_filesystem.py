@@ -51,8 +51,8 @@ class CountdownFileSystem(AbstractFileSystem):
     Args:
         home: The device to act as. Default: ``COUNTDOWN_HOME``, or else the command's own.
         binary: The program. Default: ``COUNTDOWN_BINARY``, or else ``countdown`` on the path.
-        wait, replace, if_hash, message: The defaults of every write. ``fsspec.open`` passes them
-            here.
+        wait, replace, allow_revert, if_hash, message: The defaults of every write.
+            ``fsspec.open`` passes them here.
     """
 
     protocol = "countdown"

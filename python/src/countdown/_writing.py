@@ -9,7 +9,7 @@ from typing import Any
 
 from countdown._device import Command, Device, run_with_caller
 
-KEYWORDS = ("wait", "replace", "if_hash", "message")
+KEYWORDS = ("wait", "replace", "allow_revert", "if_hash", "message")
 # Libraries pass these to any filesystem. They change no result.
 _TUNING = ("batch_size", "block_size", "cache_type", "chunksize")
 
@@ -33,6 +33,7 @@ def keywords_in(options: Mapping[str, Any]) -> dict[str, Any]:
 def options_of(
     wait: bool = False,
     replace: bool = False,
+    allow_revert: bool = False,
     if_hash: str | None = None,
     message: str | None = None,
     mode: str = "overwrite",
@@ -45,6 +46,7 @@ def options_of(
         if key not in _TUNING and value is not None:
             raise TypeError(f"a write takes no keyword {key!r}; it takes {', '.join(KEYWORDS)}")
     chosen = {"--wait": wait, "--replace": replace, f"--if={if_hash}": if_hash is not None}
+    chosen["--allow-revert"] = allow_revert
     chosen[f"--message={message}"] = message is not None
     return [option for option, is_chosen in chosen.items() if is_chosen]
 

@@ -204,6 +204,7 @@ async fn write(holders: &Holders, network: &dyn Network, cap: CapId, to: HostId)
                     id,
                     changes: 1,
                     message: String::new(),
+                    name: None,
                 })?;
             }
             peer.0.writer.flush().await?;

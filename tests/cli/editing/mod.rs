@@ -1,5 +1,6 @@
 //! Edit capabilities, shares' names and `submit`.
 
+mod bases;
 mod grants;
 mod guide;
 mod names;
@@ -25,6 +26,18 @@ fn grant_edit(cluster: &Cluster, to: &str, shot: &str) -> String {
     cluster
         .admin()
         .ok(&format!("grant reel --to {to} --path {shot} --edit --reads 1k --writes 100"))
+}
+
+/// Both agents may edit `a`, and have fetched it into `ana` and `ben`. Gives the first one's capability.
+fn fetched(cluster: &Cluster) -> String {
+    let caps = ["agent-1", "agent-2"].map(|to| grant_edit(cluster, to, "a"));
+    cluster.agent(1).ok("get reel ana --delete");
+    cluster.agent(2).ok("get reel ben --delete");
+    caps[0].clone()
+}
+
+fn rename(cluster: &Cluster, from: &str, to: &str) {
+    fs::rename(cluster.path(from), cluster.path(to)).unwrap();
 }
 
 fn text(cluster: &Cluster, path: &str) -> String {

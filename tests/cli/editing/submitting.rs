@@ -9,14 +9,6 @@ use serde_json::json;
 use super::*;
 use crate::common::{MIB, copy_folder, noise};
 
-/// Both agents may edit `a`, and have fetched it into `ana` and `ben`. Gives the first one's capability.
-fn fetched(cluster: &Cluster) -> String {
-    let caps = ["agent-1", "agent-2"].map(|to| grant_edit(cluster, to, "a"));
-    cluster.agent(1).ok("get reel ana --delete");
-    cluster.agent(2).ok("get reel ben --delete");
-    caps[0].clone()
-}
-
 fn writes(cluster: &Cluster, cap: &str) -> u64 {
     let half = cluster.admin().json(&format!("show {cap}"))["other_half"].clone();
     cluster.admin().settled(half.as_str().unwrap())["served"].as_u64().unwrap()
@@ -28,10 +20,6 @@ fn names(cluster: &Cluster, folder: &str) -> Vec<String> {
         Vec::from_iter(entries.map(|it| it.unwrap().file_name().into_string().unwrap()));
     names.sort();
     names
-}
-
-fn rename(cluster: &Cluster, from: &str, to: &str) {
-    fs::rename(cluster.path(from), cluster.path(to)).unwrap();
 }
 
 #[test]

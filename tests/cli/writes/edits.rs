@@ -112,7 +112,10 @@ fn a_return_to_the_bytes_from_before_an_update_is_an_edit() {
     artists.update(2, "comp/a.nk", "ana");
     artists.edit("w2/comp/a.nk", "first");
     artists.edit("w2/comp/b.nk", "ben");
-    artists.delivers(2, "w2 --replace");
+    // It looks just like a backup that was copied over the folder.
+    let asked = artists.put(2, "w2 --replace");
+    assert!(asked.code == 2 && asked.stderr.contains("`comp/a.nk`"), "{asked:?}");
+    artists.delivers(2, "w2 --replace --allow-revert");
     assert_eq!(artists.shared(), ["first", "ben"]);
 }
 

@@ -42,11 +42,17 @@ pub(super) fn file(path: &str, claimed: &[u8]) -> ToReceiver {
 }
 
 pub(super) fn add(id: u64, path: &str, action: Action) -> ToReceiver {
-    ToReceiver::Add { id, path: path.parse().unwrap(), action, replace: Replace::Any }
+    ToReceiver::Add {
+        id,
+        path: path.parse().unwrap(),
+        action,
+        replace: Replace::Any,
+        may_revert: false,
+    }
 }
 
 async fn commit(peer: &mut RawPeer, changes: u64) -> Option<FromReceiver> {
-    ask(peer, ToReceiver::Commit { id: 1, changes, message: String::new() }, b"").await
+    ask(peer, ToReceiver::Commit { id: 1, changes, message: String::new(), name: None }, b"").await
 }
 
 const DONE: Option<FromReceiver> = Some(FromReceiver::Done { id: 1 });
@@ -317,7 +323,14 @@ async fn a_move_takes_only_a_file_that_the_writer_may_delete_and_leaves_it_one_n
     let content = Content { size: 5, hash: Hash(blake3::hash(b"bytes").into()), executable: false };
     let moving = |from: &str, to: &str| {
         let (from, path) = (from.parse().unwrap(), to.parse().unwrap());
-        ToReceiver::Move { id: 1, from, path, content, replace: Replace::Nothing }
+        ToReceiver::Move {
+            id: 1,
+            from,
+            path,
+            content,
+            replace: Replace::Nothing,
+            may_revert: false,
+        }
     };
     let not_moved = Some(FromReceiver::NotMoved { id: 1 });
 

@@ -8,6 +8,7 @@ use countdown_content::{FileEntry, Kind, Probe, ProvenRuns};
 use countdown_copies::{Folder, Mark, Remote};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
+use countdown_model::writing::DeliveryName;
 use countdown_model::{GroupId, Hash, Origin, Refusal, Scope, ShareId, SharePath};
 use countdown_publishing::{LaterWork, Record};
 use tokio::time::Instant;
@@ -129,6 +130,10 @@ impl Remote for Capability {
 
     async fn later_work(&self, record: Record, overwrites: bool) -> Result<LaterWork, Refusal> {
         Capability::later_work(self, record, overwrites).await
+    }
+
+    async fn settle_delivery(&self, name: DeliveryName) -> Result<bool, Refusal> {
+        crate::put::settle_delivery(self.group(), name).await
     }
 
     fn cache_dir(&self) -> Option<&Path> {

@@ -162,13 +162,18 @@ impl Conversation<'_> {
             && self.partial.len() < delivery::PARTIAL_FILES;
         let at = self.unsent.pop_front_if(|_| has_room)?;
         self.unanswered.insert(at);
-        let Change { path, action, replace, .. } = self.tasks[at].change.clone();
+        let Change { path, action, replace, may_revert, .. } = self.tasks[at].change.clone();
+        let may_revert = may_revert || self.options.may_revert;
         if let Some((&old, content)) = self.moves.get(&at).zip(action.content()) {
             let from = self.tasks[old].change.path.clone();
-            return Some((ToReceiver::Move { id: at as u64, from, path, content, replace }, at, 0));
+            return Some((
+                ToReceiver::Move { id: at as u64, from, path, content, replace, may_revert },
+                at,
+                0,
+            ));
         }
         self.partial.extend((self.tasks[at].size() > PIECE_BYTES).then_some(at));
-        Some((ToReceiver::Add { id: at as u64, path, action, replace }, at, 0))
+        Some((ToReceiver::Add { id: at as u64, path, action, replace, may_revert }, at, 0))
     }
 
     fn on_answer(&mut self, answer: FromReceiver) {

@@ -21,7 +21,7 @@ pub fn narrow(
     changes: Vec<Change>,
     copy: &Fetched,
     scope: &Scope,
-    trim: Option<&Scope>,
+    (trim, may_revert): (Option<&Scope>, bool),
 ) -> Result<Narrowed, Refusal> {
     let standing = |change: &Change| match change.action.content() {
         // Whoever states a hash has chosen what to replace.
@@ -33,6 +33,8 @@ pub fn narrow(
     let standings = Vec::from_iter(changes.iter().map(standing));
     // With no work in it, a put is meant to go back. It must not succeed unless the share has its files.
     let has_work = standings.iter().any(|it| matches!(it, Standing::Edited | Standing::Put));
+    // A folder with no fetched file in the writer's paths, such as a job's, is no copy of anything there.
+    let has_bases = !may_revert && copy.has_any_of(scope);
     let mut narrowed = Narrowed::default();
     for (mut change, standing) in changes.into_iter().zip(standings) {
         let (path, writable) = (change.path.path(), require_writable(&change.path, scope));
@@ -48,7 +50,8 @@ pub fn narrow(
             if standing == Standing::Edited {
                 narrowed.edits.push((path.clone(), content));
             }
-            if change.replace == Replace::Any {
+            change.may_revert = copy.undoes_only_itself(path, content);
+            if change.replace == Replace::Any && has_bases {
                 change.replace = copy.earlier(path, content).unwrap_or(Replace::Any);
             }
         }

@@ -1,5 +1,6 @@
 //! Delivering files under a write capability. See [`countdown_model::delivery`].
 
+mod comparing;
 mod conversation;
 mod edits;
 mod plan;
@@ -10,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_copies::{Candidate, Fetched};
-use countdown_model::command::{Command, Issue};
+use countdown_model::command::{Command, Done, Issue};
 use countdown_model::delivery::{
     self, Action, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver,
 };
@@ -18,9 +19,9 @@ use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::writing::{self, Receiving, Rights};
+use countdown_model::writing::{self, DeliveryName, Receiving, Rights};
 use countdown_model::{Backoff, CapId, Hash, Name, Outcome, Refusal, Scope, ShareId, SharePath};
-use countdown_wire::Connection;
+use countdown_wire::{Connection, Group};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +43,7 @@ struct Part {
     receives: Option<Scope>,
     /// Whether a commit has had no clear answer.
     is_in_doubt: bool,
+    name: Option<DeliveryName>,
 }
 
 /// For how long setbacks are borne.
@@ -112,10 +114,11 @@ impl Client {
         let (to, Terms { share, scope, .. }) = (target(local, to)?, self.write_terms(cap).await?);
         let copy = self.copy_around(cap, local, to.path(), share).await?;
         let (local, replace, trim) = (local.to_owned(), options.replace, options.trim.cloned());
+        let may_revert = options.may_revert;
         let plan = move || {
             let sent = plan::changes(&local, &to, &scope, replace, copy.as_deref())?;
             let narrowed = match &copy {
-                Some(copy) => edits::narrow(sent, copy, &scope, trim.as_ref())?,
+                Some(copy) => edits::narrow(sent, copy, &scope, (trim.as_ref(), may_revert))?,
                 None => Narrowed { sent, ..Narrowed::default() },
             };
             Ok((narrowed, copy))
@@ -175,6 +178,16 @@ impl Client {
         changes: Vec<Change>,
         options: &Put<'_>,
     ) -> Result<(Delivered, Vec<Part>), Refusal> {
+        let mut parts = self.stage_parts(cap, changes, options).await?;
+        Ok((self.commit_parts(cap, &mut parts, options).await?, parts))
+    }
+
+    async fn stage_parts(
+        &self,
+        cap: CapId,
+        changes: Vec<Change>,
+        options: &Put<'_>,
+    ) -> Result<Vec<Part>, Refusal> {
         let (mut rest, mut parts) = (tasks_of(changes, options)?, Vec::new());
         options.progress.inspect(|tell| tell(0, rest.iter().map(Task::size).sum()));
         while !rest.is_empty() {
@@ -183,6 +196,7 @@ impl Client {
                 connection: None,
                 receives: None,
                 is_in_doubt: false,
+                name: None,
             };
             let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest), options).await;
             staged.map_err(|it| unpublished(it, false, false))?;
@@ -191,12 +205,21 @@ impl Client {
         if let Some(trim) = options.trim {
             require_reached(trim, &self.writable(cap).await?, &parts)?;
         }
+        Ok(parts)
+    }
+
+    async fn commit_parts(
+        &self,
+        cap: CapId,
+        parts: &mut [Part],
+        options: &Put<'_>,
+    ) -> Result<Delivered, Refusal> {
         let mut delivered = Delivered::default();
         for (earlier, part) in parts.iter_mut().enumerate() {
             let committed = self.pursue(cap, part, Goal::Commit(&mut delivered), options).await;
             committed.map_err(|it| unpublished(it, earlier > 0, part.is_in_doubt))?;
         }
-        Ok((delivered, parts))
+        Ok(delivered)
     }
 
     async fn await_parts(
@@ -339,7 +362,7 @@ impl Client {
     async fn try_once(
         &self,
         cap: CapId,
-        Part { tasks, connection: kept, receives, is_in_doubt }: &mut Part,
+        Part { tasks, connection: kept, receives, is_in_doubt, name }: &mut Part,
         goal: &mut Goal<'_>,
         options: &Put<'_>,
     ) -> Result<(), Setback> {
@@ -361,7 +384,7 @@ impl Client {
         match goal {
             Goal::Stage(_) => add_deletions(&mut connection, tasks, options).await?,
             Goal::Commit(delivered) => {
-                let committed = commit(&mut connection, tasks, options, delivered).await;
+                let committed = commit(&mut connection, (tasks, *name), options, delivered).await;
                 *is_in_doubt |=
                     committed.as_ref().is_err_and(|it| it.is_passing() && *it != Setback::Busy);
                 committed?;
@@ -391,6 +414,14 @@ impl Client {
             }
             other => other,
         }
+    }
+}
+
+/// Whether this device's delivery with that `name` is published. If not, it never will be.
+pub(crate) async fn settle_delivery(group: &Group, name: DeliveryName) -> Result<bool, Refusal> {
+    match group.command(Command::SettleDelivery(name)).await? {
+        Done::Settled { is_published } => Ok(is_published),
+        _ => Err(unexpected()),
     }
 }
 
@@ -449,12 +480,16 @@ fn require_reached(trim: &Scope, writable: &Scope, parts: &[Part]) -> Result<(),
 
 async fn commit(
     connection: &mut Connection,
-    tasks: &[Task],
+    (tasks, name): (&[Task], Option<DeliveryName>),
     options: &Put<'_>,
     delivered: &mut Delivered,
 ) -> Result<(), Setback> {
-    let request =
-        ToReceiver::Commit { id: 0, changes: tasks.len() as u64, message: options.message.into() };
+    let request = ToReceiver::Commit {
+        id: 0,
+        changes: tasks.len() as u64,
+        message: options.message.into(),
+        name,
+    };
     let (FromReceiver::Committed { unchanged, deleted, .. }, left) =
         conversation::ask(connection, request).await?
     else {

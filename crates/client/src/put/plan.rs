@@ -18,16 +18,18 @@ pub struct Change {
     pub path: Spelled,
     pub action: Action,
     pub replace: Replace,
+    /// Whether it is meant to bring back bytes that a later version has replaced or deleted.
+    pub may_revert: bool,
     /// A file that has the same bytes, and that the same delivery deletes. The bytes may then stay unsent.
     pub moved_from: Option<SharePath>,
     /// Where a file's bytes are.
-    local: PathBuf,
+    pub(super) local: PathBuf,
     /// That file's, from before it was hashed.
-    stamp: Option<Stamp>,
+    pub(super) stamp: Option<Stamp>,
 }
 
 /// Changes whenever a file's bytes do, and also with its times or links.
-type Stamp = (u64, u64, [i64; 4]);
+pub(super) type Stamp = (u64, u64, [i64; 4]);
 
 impl Change {
     /// It costs a unit, and needs the right to replace the file.
@@ -36,6 +38,7 @@ impl Change {
             path: path.into(),
             action: Action::Delete,
             replace,
+            may_revert: false,
             moved_from: None,
             local: PathBuf::new(),
             stamp: None,
@@ -60,7 +63,7 @@ impl Change {
             is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
         let (content, stamp) = content.unzip();
         let action = content.map_or(Action::MakeFolder, Action::Write);
-        Ok(Self { path, action, replace, moved_from: None, local, stamp })
+        Ok(Self { path, action, replace, may_revert: false, moved_from: None, local, stamp })
     }
 
     /// The file or folder that it was planned from. Empty for a deletion.
@@ -76,7 +79,7 @@ impl Change {
             file.read_exact_at(&mut piece, offset)?;
             let is_last = offset + piece.len() as u64 == content.size;
             let is_in_doubt = is_last && self.stamp != Some(stamp(&file.metadata()?));
-            Ok((!is_in_doubt || content_of(&self.local)?.0 == content).then_some(piece))
+            Ok((!is_in_doubt || content_of(&self.local)?.0.hash == content.hash).then_some(piece))
         };
         read().map_err(unreadable(&self.local))?.ok_or_else(|| changed(&self.local))
     }

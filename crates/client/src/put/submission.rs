@@ -1,27 +1,29 @@
 //! Delivers what has changed in a downloaded copy, and nothing else.
 //!
-//! Each change expects the file that the copy last had at its path, so it undoes nobody's work.
+//! Each change names what the copy last had at its path, and the receiver checks that. Each commit has a name that
+//! the copy has stored, so a submission that is cut off is never taken for one that did not happen.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_content::{RECORD_FOLDER, map_on_all_cores};
-use countdown_copies::{Candidate, Fetched, Item, ItemKind, Standing, Survey};
-use countdown_model::delivery::{Action, Replace, Spelled, ToReceiver, require_writable};
-use countdown_model::{CapId, Refusal, Scope, ShareId, SharePath, escape};
+use countdown_content::RECORD_FOLDER;
+use countdown_copies::{Candidate, Fetched, Item, ItemKind, Sending};
+use countdown_model::delivery::{Action, Spelled, ToReceiver};
+use countdown_model::writing::DeliveryName;
+use countdown_model::{CapId, Outcome, Refusal, Scope, ShareId, SharePath, escape};
 use countdown_publishing::Record;
 use tokio::task::spawn_blocking;
 
+use super::comparing::{Asked, Compared, compare};
 use super::plan::Change;
 use super::task::{Delivered, Put, Setback, stopped};
-use super::{conversation, unexpected};
+use super::{Part, conversation, settle_delivery};
 use crate::Client;
 
 /// So many fit a frame to a receiver, however long they are.
 const PATHS_PER_QUESTION: usize = 250;
-/// An error names at most so many files.
-const NAMED: usize = 20;
+const UNMIRRORED: &str = "it is published, but the receiver was lost before the mirrors had it";
 
 /// Some paths of a folder that this device has downloaded into.
 pub struct WorkingCopy {
@@ -34,6 +36,9 @@ pub struct WorkingCopy {
 /// What has changed in a [`WorkingCopy`].
 pub struct Submission {
     copy: Arc<Fetched>,
+    sending: Arc<Sending>,
+    /// Whether the last submission had been published, though it was cut off.
+    pub has_finished_the_last: bool,
     /// The deletions come last, those of renamed files too.
     changes: Vec<Change>,
     /// The files that were hashed, changed or not.
@@ -127,12 +132,14 @@ impl Client {
     }
 
     /// Compares `copy` with what it last had of `share`. Free. A missing file counts only if one of the
-    /// `writers` has its path, as the user may clear what is only theirs to read.
+    /// `writers` has its path, as the user may clear what is only theirs to read. Pass the `options`
+    /// with which it will be submitted.
     pub async fn changes_in(
         &self,
         WorkingCopy { top, within, candidate }: WorkingCopy,
         share: ShareId,
         writers: &[(CapId, Scope)],
+        options: Put<'_>,
     ) -> Result<Submission, Refusal> {
         let share = (share, self.origin(share).await?);
         let base = match writers.first().filter(|_| top.join(RECORD_FOLDER).is_dir()) {
@@ -142,27 +149,37 @@ impl Client {
             }
             None => None,
         };
-        let look = move || {
+        let place = top.clone();
+        let begin = move || {
             let copy = candidate.of(share).ok_or_else(|| {
                 Refusal::BadInput(format!(
                     "`{}` is no copy of that share; `get` it first",
-                    shown(&top)
+                    shown(&place)
                 ))
             })?;
-            let survey = copy.survey(&top, &within)?;
+            let copy = Arc::new(copy);
+            Ok::<_, Refusal>((Arc::new(Sending::begin(copy.clone())?), copy))
+        };
+        let (sending, copy) = spawn_blocking(begin).await.map_err(stopped)??;
+        let (last, _) = sending.settle(|name| settle_delivery(self.group(), name)).await?;
+        let look = move || {
+            let survey = copy.survey(&within)?;
             let is_there = |it: &Spelled| {
                 top.join(it.text()).symlink_metadata().is_ok()
-                    || survey.missing.iter().any(|path| path.is_within(it.path()))
+                    || [&survey.missing, &survey.unfinished, &last]
+                        .into_iter()
+                        .flatten()
+                        .any(|path| path.is_within(it.path()))
             };
             match within.iter().find(|it| !is_there(it)) {
                 Some(typo) => {
                     Err(Refusal::BadInput(format!("there is no `{typo}`; check its name")))
                 }
-                None => Ok((Arc::new(copy), survey)),
+                None => Ok((copy, survey, last)),
             }
         };
-        let (copy, mut survey) = spawn_blocking(look).await.map_err(stopped)??;
-        for missing in [&mut survey.missing, &mut survey.missing_links] {
+        let (copy, mut survey, last) = spawn_blocking(look).await.map_err(stopped)??;
+        for missing in [&mut survey.missing, &mut survey.missing_links, &mut survey.unfinished] {
             missing.retain(|path| writers.iter().any(|it| it.1.covers(path)));
         }
         let mut excluded = BTreeSet::new();
@@ -173,30 +190,71 @@ impl Client {
         }
         survey.suspects.retain(|it| !excluded.contains(it.path.path()));
         let scopes = Vec::from_iter(writers.iter().map(|it| it.1.clone()));
-        let compare = move || compare(copy, base, survey, &scopes, excluded.into_iter().collect());
-        spawn_blocking(compare).await.map_err(stopped)?
+        let has_finished_the_last = !last.is_empty();
+        // Only a connection that has delivered can wait for the mirrors.
+        let repeated = if options.waits_for_mirrors { last } else { Vec::new() };
+        let asked = Asked {
+            scopes,
+            may_revert: options.may_revert,
+            repeated: repeated.into_iter().collect(),
+        };
+        let (own, missing_links) = (copy.clone(), std::mem::take(&mut survey.missing_links));
+        let compare = move || compare(&own, base, survey, &asked);
+        let Compared { changes, hashed, foreign } =
+            spawn_blocking(compare).await.map_err(stopped)??;
+        Ok(Submission {
+            lacks_names: !copy.has_index(),
+            copy,
+            sending,
+            has_finished_the_last,
+            changes,
+            hashed,
+            excluded: excluded.into_iter().collect(),
+            foreign,
+            missing_links,
+        })
     }
 
     /// [Delivers](Self::deliver) all of `submission` in one version. Its files then count as downloaded.
     pub async fn submit(
         &self,
         cap: CapId,
-        Submission { copy, changes, hashed, .. }: Submission,
+        Submission { copy, sending, changes, hashed, .. }: Submission,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        let (own, sent) = (copy.clone(), changes.clone());
-        let on_sending = move || {
-            let file = |it: &Change| Some((it.path.path().clone(), it.action.content()?));
-            own.on_sending(&Vec::from_iter(sent.iter().filter_map(file)));
-        };
-        spawn_blocking(on_sending).await.map_err(stopped)?;
         let deleted = changes.iter().filter(|it| it.action == Action::Delete);
         let deleted = Vec::from_iter(deleted.map(|it| it.path.path().clone()));
-        let (delivered, parts) = self.publish_parts(cap, changes, &options).await?;
+        let mut parts = self.stage_parts(cap, changes, &options).await?;
+        let name = |part: &mut Part| {
+            let changes = part.tasks.iter().map(|it| (it.change.path.clone(), it.change.action));
+            (*part.name.insert(DeliveryName(rand::random())), changes.collect())
+        };
+        let (own, named) = (sending.clone(), Vec::from_iter(parts.iter_mut().map(name)));
+        if !named.is_empty() {
+            spawn_blocking(move || own.note(named)).await.map_err(stopped)??;
+        }
+        let delivered = match self.commit_parts(cap, &mut parts, &options).await {
+            Ok(delivered) => delivered,
+            Err(refusal) => {
+                // A try whose answer was lost may have been published, and a later one refused for that.
+                let is_refused = matches!(refusal.outcome(), Outcome::BadInput | Outcome::Denied);
+                if is_refused
+                    && let Ok((_, true)) =
+                        sending.settle(|it| settle_delivery(self.group(), it)).await
+                {
+                    return match options.waits_for_mirrors {
+                        true => Err(Refusal::Unavailable(UNMIRRORED.into())),
+                        false => Ok(Delivered::default()),
+                    };
+                }
+                return Err(refusal);
+            }
+        };
         let done =
             Vec::from_iter(hashed.into_iter().map(|(it, change)| (it, change.action.content())));
         spawn_blocking(move || copy.on_submitted(&done, &deleted)).await.map_err(stopped)??;
         self.await_parts(cap, parts, &options).await?;
+        sending.forget();
         Ok(delivered)
     }
 
@@ -226,134 +284,6 @@ impl Client {
             }
         }
     }
-}
-
-/// Hashes the suspects, and makes the changes. It waits for the disk.
-fn compare(
-    copy: Arc<Fetched>,
-    base: Option<Record>,
-    Survey { suspects, missing, missing_links }: Survey,
-    scopes: &[Scope],
-    excluded: Vec<SharePath>,
-) -> Result<Submission, Refusal> {
-    let require_allowed = |path: &Spelled| {
-        let scope = scopes.iter().find(|it| it.covers(path.path())).or(scopes.first());
-        require_writable(path, scope.ok_or_else(unexpected)?)
-    };
-    let is_on_the_way = |it: &Item| {
-        it.kind == ItemKind::EmptyFolder && !scopes.iter().any(|scope| scope.covers(it.path.path()))
-    };
-    let hash = |item: Item| {
-        if !copy.knows(item.path.path()) {
-            require_allowed(&item.path)?;
-        }
-        Ok::<_, Refusal>((Change::of(&item)?, item))
-    };
-    let (mut changes, mut hashed, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
-    for done in map_on_all_cores(suspects.into_iter().filter(|it| !is_on_the_way(it)), hash) {
-        let (mut change, item) = done?;
-        let (path, content) = (item.path.path(), change.action.content());
-        let doubted = content.filter(|_| copy.is_in_doubt(path));
-        if doubted.is_some_and(|it| copy.is_as_written(path, it, &item.local)) {
-            continue;
-        }
-        let standing = content.map_or(Standing::Edited, |it| copy.standing(path, it, &item.local));
-        if matches!(standing, Standing::Edited | Standing::Put) {
-            if content.is_some_and(|it| copy.is_another_shares(path, it, &item.local)) {
-                foreign.push(path.clone());
-                continue;
-            }
-            require_allowed(&item.path)?;
-            // A doubted file is not new, so it must not take a name that someone has deleted.
-            change.replace = match doubted {
-                Some(own) => Replace::IfStartsWith(std::array::from_fn(|at| own.hash.0[at])),
-                None => copy.expected_at(path),
-            };
-            changes.push(change.clone());
-        }
-        // A file that may be the user's own stays so, until it is sent.
-        if standing != Standing::Equal {
-            hashed.push((item, change));
-        }
-    }
-    require_own_work(&copy, &changes, &missing)?;
-    if let Some(base) = base {
-        expect_what_was_shared(&copy, &base, &mut changes)?;
-    }
-    let mut gone = HashMap::<_, Vec<_>>::new();
-    for path in missing.iter().rev() {
-        if let Replace::IfStartsWith(start) = copy.expected_at(path) {
-            gone.entry(start).or_default().push(path);
-        }
-    }
-    for change in changes.iter_mut().filter(|it| it.replace == Replace::Nothing) {
-        let Some(content) = change.action.content().filter(|it| it.size > 0) else { continue };
-        let alike = gone.get_mut(&content.hash.0[..10]);
-        change.moved_from = alike.and_then(Vec::pop).cloned();
-    }
-    changes.extend(missing.iter().map(|path| Change::deletion(path, copy.expected_at(path))));
-    Ok(Submission {
-        lacks_names: !copy.has_index(),
-        copy,
-        changes,
-        hashed,
-        excluded,
-        foreign,
-        missing_links,
-    })
-}
-
-/// What `share` has published from the folder is not new, so it must not take a name that someone has deleted.
-fn expect_what_was_shared(
-    copy: &Fetched,
-    base: &Record,
-    changes: &mut [Change],
-) -> Result<(), Refusal> {
-    let mut new = Vec::from_iter(changes.iter_mut().filter(|it| it.replace == Replace::Nothing));
-    if new.is_empty() || !base.has_been_shared() {
-        return Ok(());
-    }
-    let shared = base.shared_files(&Scope::everything()).map_err(|error| {
-        Refusal::LocalFault(format!("cannot read the folder's `{RECORD_FOLDER}`: {error}"))
-    })?;
-    let shared = copy.never_had(shared);
-    for change in new.iter_mut().filter(|it| shared.contains(it.path.path())) {
-        if let Some(own) = change.action.content() {
-            // No file has this hash, so it passes only as a repeat: with these very bytes and this mode.
-            change.replace = Replace::IfStartsWith(std::array::from_fn(|at| !own.hash.0[at]));
-        }
-    }
-    Ok(())
-}
-
-/// Refuses the differences that may be none of the user's doing.
-fn require_own_work(
-    copy: &Fetched,
-    changes: &[Change],
-    missing: &[SharePath],
-) -> Result<(), Refusal> {
-    let ask = |paths: Vec<&SharePath>, why: &str| {
-        let mut names = String::from_iter(paths.iter().take(NAMED).map(|it| format!("\n  {it}")));
-        if paths.len() > NAMED {
-            names += &format!("\n  and {} more", paths.len() - NAMED);
-        }
-        match paths.is_empty() {
-            true => Ok(()),
-            false => Err(Refusal::BadInput(format!("nothing was published, as {why}:{names}"))),
-        }
-    };
-    let files = changes.iter().filter(|it| it.action.content().is_some()).map(|it| it.path.path());
-    ask(
-        files.clone().chain(missing).filter(|it| copy.is_unconfirmed(it)).collect(),
-        "this folder was moved or has taken another's place, so these may be out of date rather than \
-         your changes; move them away, run `get --delete` and redo your changes, or send a new file \
-         with `put`",
-    )?;
-    ask(
-        files.filter(|it| copy.may_have_kept(it)).collect(),
-        "these are named like the old files that `get` keeps; delete or move them, or rename those \
-         that you mean to send",
-    )
 }
 
 /// Like `canonicalize`, for a path whose last names may be missing.

@@ -11,6 +11,9 @@ use super::plan::Change;
 pub struct Put<'a> {
     /// For the changes that `put` plans, and for the deletions of `trim`.
     pub replace: Replace,
+    /// The files may bring back bytes that later versions have replaced or deleted. With [`Replace::Any`], those
+    /// of a downloaded folder also replace what that folder has not seen.
+    pub may_revert: bool,
     /// The group keeps it with the version.
     pub message: &'a str,
     /// The same version deletes those of these frames that the capability covers and the delivery lacks.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use countdown_catalogue::authors::Authored;
 use countdown_model::command::Done;
 use countdown_model::delivery::require_short_message;
-use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery};
+use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery, DeliveryName};
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath};
 use countdown_tables::DeviceRef;
 
@@ -29,6 +29,7 @@ impl Ledger {
         }
         let authors = deliveries.iter().map(|it| self.with_author(share, it));
         let authors = authors.collect::<Result<_, _>>()?;
+        let names = self.unused_names(deliveries)?;
         let done = self.publish_changes(
             call,
             name,
@@ -40,7 +41,36 @@ impl Ledger {
         if basis.newest != Some(version.root) {
             self.authors.add(share, self.newest_number(share), authors);
         }
+        for (writer, name) in names {
+            self.delivery_names.add(writer, name, true);
+        }
         Ok(done)
+    }
+
+    /// A delivery goes on after its writer has died, so the answer also bars one that is still on its way.
+    pub(crate) fn settle_delivery(&mut self, by: DeviceRef, name: DeliveryName) -> Done {
+        let known = self.delivery_names.is_published(by, name);
+        if known.is_none() {
+            self.delivery_names.add(by, name, false);
+        }
+        Done::Settled { is_published: known == Some(true) }
+    }
+
+    /// The names of those `deliveries` that have one, each with its writer.
+    fn unused_names(
+        &self,
+        deliveries: &[Delivery],
+    ) -> Result<Vec<(DeviceRef, DeliveryName)>, Refusal> {
+        let mut names = Vec::new();
+        for (cap, name) in deliveries.iter().filter_map(|it| Some((it.cap, it.name?))) {
+            let writer = self.caps[self.caps.slot(cap)?].holder;
+            if self.delivery_names.is_published(writer, name).is_some() {
+                let why = "this delivery is already published, or its writer has given it up";
+                return Err(Refusal::BadInput(why.into()));
+            }
+            names.push((writer, name));
+        }
+        Ok(names)
     }
 
     pub(crate) fn authors_of(

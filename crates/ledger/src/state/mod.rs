@@ -12,6 +12,7 @@ use countdown_catalogue::audit::{Trail, WriteRows};
 use countdown_catalogue::authors::Authors;
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::copies::{Copies, SparedVersions};
+use countdown_catalogue::delivery_names::DeliveryNames;
 use countdown_catalogue::devices::{Device, Devices};
 use countdown_catalogue::excludes::Excludes;
 use countdown_catalogue::fates::Fates;
@@ -98,6 +99,7 @@ ledger_of_parts! {
     3 => shares: Shares,
     28 => publications: Publications,
     114 => authors: Authors,
+    152 => delivery_names: DeliveryNames,
     25 => following: Following,
     27 => excludes: Excludes,
     50 => replacements: Replacements,

@@ -183,6 +183,7 @@ impl Ledger {
                 self.delegate_edit(call, *parent, (issue, *writes), *pooled)
             }
             Command::Commit(commit) => self.commit(call, commit),
+            Command::SettleDelivery(name) => Ok(self.settle_delivery(call.by, *name)),
             Command::Receive { share, scope } => self.receive(call, share, scope.as_ref()),
             Command::GrantCopy { share, root, reads } => {
                 self.grant_copy(call, share, *root, *reads)

@@ -113,6 +113,7 @@ impl Ledger {
         ledger.quotas = self.quotas.clone();
         ledger.publications = self.publications.clone();
         ledger.authors = self.authors.clone();
+        ledger.delivery_names = self.delivery_names.clone();
         ledger.origins = self.origins.clone();
         ledger.ancestors = self.ancestors.clone();
         ledger.damaged = self.damaged.clone();

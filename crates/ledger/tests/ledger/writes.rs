@@ -3,7 +3,7 @@
 use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::{Answer, AuditFilter, Breadth, Query};
 use countdown_model::refill::Verdict::*;
-use countdown_model::writing::{CREATES, Commit, Delivery, OVERWRITES, Rights};
+use countdown_model::writing::{CREATES, Commit, Delivery, DeliveryName, OVERWRITES, Rights};
 use countdown_model::{CapId, GroupId, Hash, Refusal, SharePath};
 
 use crate::world::*;
@@ -152,8 +152,12 @@ fn a_commit_names_its_authors_and_is_refused_once_one_of_them_is_revoked() {
         let Ok(Answer::Basis(basis)) = world.query(by, Query::Basis(name("reel"))) else {
             panic!()
         };
-        let delivery =
-            |&cap| Delivery { cap, within: SharePath::root(), message: "a retake".into() };
+        let delivery = |&cap| Delivery {
+            cap,
+            within: SharePath::root(),
+            message: "a retake".into(),
+            name: None,
+        };
         let commit = Commit {
             share: name("reel"),
             basis,
@@ -180,4 +184,36 @@ fn a_commit_names_its_authors_and_is_refused_once_one_of_them_is_revoked() {
     assert_eq!(commit(&mut world, "cy", 71, &[other, child]), Err(Refusal::Revoked));
     assert_eq!(world.ledger.newest_number(0), number);
     assert_eq!(commit(&mut world, "cy", 71, &[other]), Ok(()));
+}
+
+#[test]
+fn a_named_delivery_is_published_once_and_never_after_its_writer_has_asked() {
+    let mut world = with_receiver();
+    let cap = grant_writes(&mut world, "owner", CREATES, 9);
+    let commit = |world: &mut World, root: u8, nonce| {
+        let Ok(Answer::Basis(basis)) = world.query("cy", Query::Basis(name("reel"))) else {
+            panic!()
+        };
+        let (within, message) = Default::default();
+        let commit = Commit {
+            share: name("reel"),
+            basis,
+            version: Version { root: Hash([root; 32]), files: 1, bytes: 1 },
+            excludes: Default::default(),
+            has_only_part: false,
+            replaced: Vec::new(),
+            deliveries: vec![Delivery { cap, within, message, name: Some(DeliveryName(nonce)) }],
+        };
+        world.ask("cy", Command::Commit(commit.into())).is_ok()
+    };
+    let is_published = |world: &mut World, by, nonce| {
+        world.ask(by, Command::SettleDelivery(DeliveryName(nonce))).unwrap()
+            == countdown_model::command::Done::Settled { is_published: true }
+    };
+    // Another device bars nothing.
+    assert!(!is_published(&mut world, "bob", 1));
+    assert!(commit(&mut world, 70, 1) && !commit(&mut world, 71, 1));
+    assert!(!is_published(&mut world, "ann", 2) && !commit(&mut world, 71, 2));
+    world.revoke(cap);
+    assert!(is_published(&mut world, "ann", 1) && !is_published(&mut world, "ann", 2));
 }

@@ -26,6 +26,13 @@ impl Merge {
         self.beside(found).filter_map(undoes).collect()
     }
 
+    /// The changes that give a path a file which one of those `found` took from it, whoever has seen that.
+    pub fn bringing_back(&self, found: &[Replacement]) -> Vec<SharePath> {
+        let all =
+            self.beside(found).filter(|(change, found)| change.to.is_some() && found.is_some());
+        all.map(|(change, _)| change.path.clone()).collect()
+    }
+
     /// The traces for the group to keep. Those of withdrawn files come first, as it may not take all.
     pub fn replaced(&self, found: &[Replacement]) -> Vec<u64> {
         // Anybody may delete a new file, so only one that comes back leaves a trace of its absence.

@@ -1,0 +1,175 @@
+//! Turns the differences of a copy into changes, each with the exact base that the copy had at its path.
+//!
+//! A difference whose base is not known is never sent on a guess. The user is asked.
+
+use std::collections::{HashMap, HashSet};
+
+use countdown_content::{RECORD_FOLDER, map_on_all_cores};
+use countdown_copies::{Fetched, Item, ItemKind, Standing, Survey};
+use countdown_model::delivery::{Action, Base, Replace, Spelled, require_writable};
+use countdown_model::words::some_of;
+use countdown_model::{Refusal, Scope, SharePath};
+use countdown_publishing::Record;
+
+use super::plan::Change;
+use crate::unexpected;
+
+pub struct Asked {
+    /// The paths of each capability that writes.
+    pub scopes: Vec<Scope>,
+    /// The user has said that differences which may stem from an old copy are meant.
+    pub may_revert: bool,
+    /// Files to send even if they are unchanged.
+    pub repeated: HashSet<SharePath>,
+}
+
+pub struct Compared {
+    /// The deletions come last, those of renamed files too.
+    pub changes: Vec<Change>,
+    /// The files that were hashed, changed or not.
+    pub hashed: Vec<(Item, Change)>,
+    /// The files that were fetched there from another share.
+    pub foreign: Vec<SharePath>,
+}
+
+/// Hashes the suspects. `shared` is the folder's record of what `share` has published. It waits for the disk.
+pub fn compare(
+    copy: &Fetched,
+    shared: Option<Record>,
+    Survey { suspects, missing, mut unfinished, .. }: Survey,
+    Asked { scopes, may_revert, repeated }: &Asked,
+) -> Result<Compared, Refusal> {
+    let require_allowed = |path: &Spelled| {
+        let scope = scopes.iter().find(|it| it.covers(path.path())).or(scopes.first());
+        require_writable(path, scope.ok_or_else(unexpected)?)
+    };
+    let is_on_the_way = |it: &Item| {
+        it.kind == ItemKind::EmptyFolder && !scopes.iter().any(|scope| scope.covers(it.path.path()))
+    };
+    let hash = |item: Item| {
+        if !copy.knows(item.path.path()) {
+            require_allowed(&item.path)?;
+        }
+        Ok::<_, Refusal>((Change::of(&item)?, item))
+    };
+    let (mut changes, mut hashed, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
+    for done in map_on_all_cores(suspects.into_iter().filter(|it| !is_on_the_way(it)), hash) {
+        let (mut change, item) = done?;
+        let path = item.path.path();
+        let content = change.action.content().map(|it| copy.as_meant(path, it));
+        let is_in_doubt = content.is_some() && copy.is_in_doubt(path);
+        if content.is_some_and(|it| is_in_doubt && copy.may_have_had(path, it)) {
+            continue;
+        }
+        let standing = match content {
+            Some(content) if !is_in_doubt => copy.standing(path, content, &item.local),
+            _ => Standing::Edited,
+        };
+        if let Some(content) = content {
+            change.action = Action::Write(content);
+            change.may_revert = copy.undoes_only_itself(path, content);
+        }
+        if matches!(standing, Standing::Edited | Standing::Put) || repeated.contains(path) {
+            if content.is_some_and(|it| copy.is_another_shares(path, it, &item.local)) {
+                foreign.push(path.clone());
+                continue;
+            }
+            require_allowed(&item.path)?;
+            match copy.expected_at(path, &item.local) {
+                Some(replace) => changes.push(Change { replace, ..change.clone() }),
+                None => unfinished.push(path.clone()),
+            }
+        }
+        // A file that may be the user's own stays so, until it is sent.
+        if standing != Standing::Equal {
+            hashed.push((item, change));
+        }
+    }
+    ask(
+        unfinished.iter(),
+        "a `get` was cut off, so it is not known which version you have changed or deleted",
+        "move any such file away, run `get --delete`, and redo your change",
+    )?;
+    require_own_work(copy, &changes, &missing, *may_revert)?;
+    if let Some(shared) = shared {
+        expect_what_was_shared(copy, &shared, &mut changes)?;
+    }
+    let deletion = |path| Some(Change::deletion(path, copy.expected_at(path, "".as_ref())?));
+    let deletions = Vec::from_iter(missing.iter().filter_map(deletion));
+    find_renames(&mut changes, &deletions);
+    changes.extend(deletions);
+    Ok(Compared { changes, hashed, foreign })
+}
+
+fn find_renames(changes: &mut [Change], deletions: &[Change]) {
+    let mut gone = HashMap::<_, Vec<_>>::new();
+    for Change { path, replace, .. } in deletions.iter().rev() {
+        if let Replace::Was(base) = replace {
+            gone.entry(base.hash_start).or_default().push(path.path());
+        }
+    }
+    for change in changes.iter_mut().filter(|it| it.replace == Replace::Nothing) {
+        let Some(content) = change.action.content().filter(|it| it.size > 0) else { continue };
+        change.moved_from = gone.get_mut(&Base::of(content).hash_start).and_then(Vec::pop).cloned();
+    }
+}
+
+/// What `share` has published from the folder is not new, so it must not take a name that someone has deleted.
+fn expect_what_was_shared(
+    copy: &Fetched,
+    base: &Record,
+    changes: &mut [Change],
+) -> Result<(), Refusal> {
+    let mut new = Vec::from_iter(changes.iter_mut().filter(|it| it.replace == Replace::Nothing));
+    if new.is_empty() || !base.has_been_shared() {
+        return Ok(());
+    }
+    let shared = base.shared_files(&Scope::everything()).map_err(|error| {
+        Refusal::LocalFault(format!("cannot read the folder's `{RECORD_FOLDER}`: {error}"))
+    })?;
+    let shared = copy.never_had(shared);
+    for change in new.iter_mut().filter(|it| shared.contains(it.path.path())) {
+        if let Some(own) = change.action.content() {
+            // No file has this hash, so it passes only as a repeat: with these very bytes and this mode.
+            change.replace = Replace::Was(Base {
+                hash_start: Base::of(own).hash_start.map(|it| !it),
+                executable: None,
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Refuses the differences that may be none of the user's doing.
+fn require_own_work(
+    copy: &Fetched,
+    changes: &[Change],
+    missing: &[SharePath],
+    may_revert: bool,
+) -> Result<(), Refusal> {
+    let files = changes.iter().filter(|it| it.action.content().is_some()).map(|it| it.path.path());
+    ask(
+        files.clone().chain(missing).filter(|it| !may_revert && copy.is_unconfirmed(it)),
+        "this folder was moved or copied, or has taken another's place, so it may be out of date",
+        "move any such file away and run `get --delete`, or add --allow-revert if those are your changes",
+    )?;
+    ask(
+        files.filter(|it| copy.may_have_kept(it)),
+        "`get` may have kept an old file",
+        "delete or move those, or rename the ones that you mean to send",
+    )
+}
+
+/// Fails if there are any `paths`.
+fn ask<'a>(
+    paths: impl Iterator<Item = &'a SharePath>,
+    why: &str,
+    way_out: &str,
+) -> Result<(), Refusal> {
+    match some_of(paths) {
+        paths if paths.is_empty() => Ok(()),
+        paths => {
+            Err(Refusal::BadInput(format!("nothing was published, as {why} at {paths}; {way_out}")))
+        }
+    }
+}
