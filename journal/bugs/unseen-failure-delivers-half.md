@@ -18,7 +18,7 @@ The kernel tells an exit code only to the process's parent. `run` does reap an o
 
 There is none for a shell that hides the code: `run` sees just what it would if the writer had succeeded. Tracing the job would show the code, but jobs ignore failures on purpose, as of `grep`.
 
-Blaming every orphan that fails while the command runs was weighed, and not built. It would refuse each job that kills its own daemon. After the command's end, [every leftover is now blamed](second-leftover-hides-a-failed-writer.md). Have the command wait for its writers, and pass on their codes.
+Blaming every orphan that fails while the command runs was weighed, and not built. It would refuse each job that kills its own daemon. After the command's end, [every leftover is now blamed](second-leftover-hides-a-failed-writer.md). So is [a writer below one that is seen to be killed](helpers-killed-child-delivers-half.md). Have the command wait for its writers, and pass on their codes.
 
 ## Test
 

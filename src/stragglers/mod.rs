@@ -1,17 +1,17 @@
 //! The processes that a job's command leaves behind, which may still write its output.
 
+mod descendants;
 pub mod open_files;
+mod processes;
 
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use countdown_host::endings::is_ending;
 use countdown_model::escape;
 use rustix::io::Errno;
 use rustix::process::{
@@ -19,8 +19,9 @@ use rustix::process::{
 };
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use self::descendants::Descendants;
 use self::open_files::{Files, still_open};
-use crate::daemon::PURGE_COMMAND;
+use self::processes::{Child, children};
 use crate::input::shown;
 
 /// Once the output has not changed for this long, the processes that remain are taken to stay.
@@ -28,12 +29,6 @@ const STILLNESS: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// At most this many descriptors go to orphans' counters. An orphan with none may have written.
 const COUNTERS: usize = 128;
-/// The kernel keeps this much of a program's name.
-const NAME_BYTES: usize = 15;
-/// The kernel reads this much of a script's first line.
-const FIRST_LINE_BYTES: u64 = 256;
-/// The kernel's `PF_EXITING`, among a thread's flags.
-const EXITING: u32 = 4;
 
 /// Makes this process the parent of every orphan among its descendants. So it has a child for as
 /// long as any of them runs.
@@ -45,24 +40,6 @@ pub struct Stragglers {
     counters: HashMap<u32, Option<File>>,
 }
 
-/// A child of this process.
-struct Child {
-    /// In this process's namespace.
-    id: u32,
-    /// Its folder in `/proc`.
-    folder: PathBuf,
-    /// Those of its descendants.
-    below: Vec<PathBuf>,
-    name: String,
-    has_ended: bool,
-    /// A signal has ended it.
-    was_killed: bool,
-    /// It has ended with anything but exit 0.
-    has_failed: bool,
-    /// It has ended, and the kernel counted no byte that it, or a child that it waited for, wrote anywhere.
-    wrote_nothing: bool,
-}
-
 /// What the looks since the command's end have shown of who writes the output.
 #[derive(Default)]
 struct History {
@@ -72,7 +49,7 @@ struct History {
     idle: Vec<u32>,
     /// The other processes that ran then.
     others: Vec<u32>,
-    /// Those of the others that have had an output file open, or ran alone or with children while the output
+    /// Those that have had an output file open, and the others that ran alone or with children while the output
     /// changed. The kernel's count cannot clear them, as it lacks renames, mappings and running children.
     writers: BTreeSet<u32>,
     /// Those of the others that have run while the output changed.
@@ -100,11 +77,12 @@ impl Stragglers {
     /// One of the `helpers`, with its children, counts only if it has a file open for writing.
     pub async fn finish_with(&mut self, output: &Path, helpers: &[PathBuf]) -> Result<()> {
         let (mut seen, mut still_since) = (Files::default(), Instant::now());
-        let mut history = History::default();
+        let (mut history, mut descendants) = (History::default(), Descendants::default());
         loop {
             let (orphans, files) = (self.reap(None)?, Files::beneath(output));
             history.require_no_failed_writer(&orphans, files != seen)?;
             let all_open = files.open();
+            descendants.review(&orphans)?;
             let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
             // A killed writer's files close before its end can be seen, and much earlier if it takes a
             // private view with it. So the last look stands until then.
@@ -115,8 +93,12 @@ impl Stragglers {
             }
             let (helping, writers): (Vec<&Child>, Vec<_>) =
                 running.into_iter().partition(|it| helpers.iter().any(|helper| it.runs(helper)));
+            helping.iter().for_each(|it| descendants.note(it, true, &all_open));
+            writers.iter().for_each(|it| descendants.note(it, false, &all_open));
             history.note(&helping, &writers, &all_open, files != seen);
-            let (open, writer) = (all_open.first().map(|it| it.to_path_buf()), writers.first());
+            let (open, writer) =
+                (all_open.first().copied().or(descendants.file()), writers.first());
+            let open = open.cloned();
             // One that has ended may have left a child that the list lacks.
             if ended.is_empty() && writer.is_none() && open.is_none() {
                 return Ok(());
@@ -183,6 +165,8 @@ impl History {
             None => self.idle.contains(&child.id),
         };
         self.idle = helpers.iter().chain(others).filter(is_idle).map(|it| it.id).collect();
+        let writing = helpers.iter().filter(|it| it.uses(open) == Some(true));
+        self.writers.extend(writing.map(|it| it.id));
         let ids = Vec::from_iter(others.iter().map(|it| it.id));
         for other in others {
             let is_suspect = has_changed && self.others.contains(&other.id);
@@ -225,131 +209,11 @@ impl History {
     }
 }
 
-impl Child {
-    fn runs(&self, program: &Path) -> bool {
-        self.is_named_for(program)
-            || self.script().is_some_and(|it| it.file_name() == program.file_name())
-    }
-
-    /// Whether it is what this process, or a reader that the job started, leaves behind by design.
-    fn purges_a_cache(&self) -> bool {
-        let words = fs::read(self.folder.join("cmdline")).unwrap_or_default();
-        words.split(|it| *it == 0).nth(1) == Some(PURGE_COMMAND.as_bytes())
-    }
-
-    fn is_named_for(&self, program: &Path) -> bool {
-        let name = program.file_name().unwrap_or_default().as_encoded_bytes();
-        self.name == String::from_utf8_lossy(&name[..name.len().min(NAME_BYTES)])
-    }
-
-    /// Its first argument that is no option, if that is a script whose `#!` line names its program. After
-    /// `#!/usr/bin/env python3`, the process has the name of Python.
-    fn script(&self) -> Option<PathBuf> {
-        let words = fs::read(self.folder.join("cmdline")).ok()?;
-        let mut words = words.split(|it| *it == 0);
-        // Its name was read earlier, and may be that of the shell which has since become this program.
-        let program = Path::new(OsStr::from_bytes(words.next()?)).file_name()?;
-        let word = words.find(|it| !it.starts_with(b"-"))?;
-        let script = Some(self.folder.join("cwd").join(OsStr::from_bytes(word)))
-            .filter(|it| it.is_file())?;
-        let mut start = Vec::new();
-        File::open(&script).ok()?.take(FIRST_LINE_BYTES).read_to_end(&mut start).ok()?;
-        let start = String::from_utf8_lossy(start.strip_prefix(b"#!")?);
-        let mut words = start.lines().next()?.split_whitespace();
-        words.any(|it| Path::new(it).file_name() == Some(program)).then_some(script)
-    }
-
-    /// Whether it or a descendant has one of `files` open or mapped for writing.
-    /// `None` if it cannot be looked at, or is dying.
-    fn uses(&self, files: &[&PathBuf]) -> Option<bool> {
-        let is_used_below = self.below.iter().any(|it| uses(it, files) == Some(true));
-        is_used_below.then_some(true).or_else(|| uses(&self.folder, files))
-    }
-}
-
-/// [`Child::uses`] for one `process` in `/proc`. Only the files' names count, as it may see other mounts.
-fn uses(process: &Path, files: &[&PathBuf]) -> Option<bool> {
-    let is_one = |path: &Path| files.iter().any(|it| it.file_name() == path.file_name());
-    // A descriptor's link has the permissions that it was opened with.
-    let can_write = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & 0o200 != 0);
-    let mut open = fs::read_dir(process.join("fd")).ok()?.flatten().filter(can_write);
-    let has_open = open.any(|it| fs::read_link(it.path()).is_ok_and(|it| is_one(&it)));
-    let maps = fs::read(process.join("maps")).ok().filter(|it| !it.is_empty())?;
-    let writes_through =
-        |line: &&[u8]| matches!(line.split(|it| *it == b' ').nth(1), Some([_, b'w', _, b's']));
-    let mut mapped = maps.split(|it| *it == b'\n').filter(writes_through).map(OsStr::from_bytes);
-    Some(has_open || mapped.any(|it| is_one(it.as_ref())))
-}
-
-/// Whether every thread of a `process` in `/proc` has begun to exit.
-fn is_ending(process: &Path) -> bool {
-    let flags = |thread: fs::DirEntry| {
-        let stat = fs::read(thread.path().join("stat")).ok()?;
-        String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(6)?.parse::<u32>().ok()
-    };
-    let threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
-    let flags = Vec::from_iter(threads.filter_map(flags));
-    !flags.is_empty() && flags.iter().all(|it| it & EXITING != 0)
-}
-
-/// `/proc` may belong to an outer namespace, whose ids differ from those that `wait` takes.
-fn children() -> io::Result<Vec<Child>> {
-    let unlisted = || io::Error::other("/proc does not list this process");
-    let own = ids_of("self");
-    let (listed_id, depth) = (*own.first().ok_or_else(unlisted)?, own.len() - 1);
-    let mut by_parent = HashMap::<u32, Vec<(u32, String)>>::new();
-    for process in
-        fs::read_dir("/proc")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok())
-    {
-        if let Some((parent, name)) = parent_and_name(process) {
-            by_parent.entry(parent).or_default().push((process, name));
-        }
-    }
-    let children = by_parent.remove(&listed_id).unwrap_or_default();
-    let child = |(process, name): (u32, String)| {
-        let (mut parents, mut below) = (vec![process], Vec::new());
-        while let Some(parent) = parents.pop() {
-            for (descendant, _) in by_parent.remove(&parent).unwrap_or_default() {
-                parents.push(descendant);
-                below.push(folder_of(descendant));
-            }
-        }
-        let (id, folder) = (*ids_of(&process.to_string()).get(depth)?, folder_of(process));
-        Some(Child {
-            id,
-            folder,
-            below,
-            name,
-            has_ended: false,
-            was_killed: false,
-            has_failed: false,
-            wrote_nothing: false,
-        })
-    };
-    Ok(children.into_iter().filter_map(child).collect())
-}
-
-fn folder_of(process: u32) -> PathBuf {
-    format!("/proc/{process}").into()
-}
-
-fn parent_and_name(process: u32) -> Option<(u32, String)> {
-    let stat = fs::read(folder_of(process).join("stat")).ok()?;
-    let stat = String::from_utf8_lossy(&stat);
-    let (name, rest) = stat.split_once(" (")?.1.rsplit_once(") ")?;
-    Some((rest.split(' ').nth(1)?.parse().ok()?, name.into()))
-}
-
-/// A process's id in the namespace of `/proc`, and then in each inner one.
-fn ids_of(process: &str) -> Vec<u32> {
-    let status = fs::read(format!("/proc/{process}/status")).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    let ids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
-    ids.unwrap_or_default().split_whitespace().flat_map(str::parse).collect()
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use super::processes::uses;
     use super::*;
 
     fn failed(id: u32) -> Child {

@@ -6,6 +6,7 @@ pub mod deep;
 pub mod descriptors;
 pub mod disk_queue;
 pub mod durable;
+pub mod endings;
 pub mod errands;
 pub mod files;
 pub mod heap;

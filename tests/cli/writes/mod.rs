@@ -568,6 +568,66 @@ fn a_helper_may_be_a_script_and_may_be_killed_unless_it_writes() {
     }
 }
 
+/// Runs `script` as the program `name`, which outlives the job's command. There `render ENDING` starts a child
+/// that writes half a frame, and that ends so once `run` has looked at it with its frame open.
+fn run_beside_a_renderer(cluster: &Cluster, writes: &str, name: &str, script: &str) -> Ran {
+    // Each look opens the frame, and a look ends before the next begins.
+    let renderer = "import ctypes, os, sys, time
+frame = open(sys.argv[1], 'w', buffering=1); print('half', file=frame)
+libc = ctypes.CDLL(None); looks = libc.inotify_init(); IN_OPEN = 32
+libc.inotify_add_watch(looks, sys.argv[1].encode(), IN_OPEN)
+open(sys.argv[2], 'w').close()
+for _ in range(8): os.read(looks, 4096); print('more', file=frame)
+exec(sys.argv[3])";
+    write(cluster.path("renderer.py"), renderer);
+    let render = "render() { python3 $top/renderer.py $frame $top/$frame.begun \"$1\"; }";
+    let stay = "stay() { while test -e $0; do sleep 0.1; done; }";
+    let frame = format!("f{}", blake3::hash(format!("{name}{script}").as_bytes()));
+    write(cluster.path(name), format!("#!/bin/sh\ntop=$1 frame=$2\n{render}\n{stay}\n{script}\n"));
+    fs::set_permissions(cluster.path(name), fs::Permissions::from_mode(0o755)).unwrap();
+    let job =
+        format!("$top/{name} $top {frame} & until test -e $top/{frame}.begun; do sleep 0.1; done");
+    let ran = run_job(cluster, writes, &job);
+    assert_eq!(published(cluster, &frame).is_some(), ran.code == 0, "{script}: {ran:?}");
+    ran
+}
+
+#[test]
+fn a_frame_is_not_delivered_if_a_helpers_child_is_killed_or_fails_with_it_open() {
+    let cluster = receiving(0);
+    let writes = grant(&cluster, "99");
+    for script in [
+        "render 'os.kill(os.getpid(), 9)'; stay",
+        "render 'os.kill(os.getpid(), 9)'; exit $?",
+        "render 'os.kill(os.getpid(), 9)'; exit 0",
+        "render 'os._exit(1)'; stay",
+    ] {
+        let ran = run_beside_a_renderer(&cluster, &writes, "licences", script);
+        assert!(ran.code == 1 && ran.stderr.contains("is kept"), "{script}: {ran:?}");
+    }
+}
+
+#[test]
+fn a_writer_below_a_leftover_is_judged_by_its_own_end() {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    if release.split(['.', '-']).take(2).map(|it| it.parse().unwrap_or(0)).lt([6, 15]) {
+        return crate::common::skip("Linux 6.15");
+    }
+    let cluster = receiving(0);
+    let writes = grant(&cluster, "99");
+    for (name, script, code) in [
+        ("licences", "render 'os._exit(0)'; stay", 0),
+        ("frames", "render 'os._exit(0)'; true", 0),
+        ("frames", "render 'os._exit(1)' || true", 0),
+        ("frames", "render 'os.kill(os.getpid(), 9)'; true", 1),
+        // It only has the script's log.
+        ("frames", "exec >> $frame; render 'os.kill(os.getpid(), 15)'; true", 0),
+    ] {
+        let ran = run_beside_a_renderer(&cluster, &writes, name, script);
+        assert_eq!(ran.code, code, "{script}: {ran:?}");
+    }
+}
+
 #[test]
 fn a_retake_that_run_may_not_deliver_is_delivered_as_its_error_advises() {
     let cluster = receiving(0);
