@@ -30,16 +30,26 @@ The plan was to store the stamp without its time of change. That has no birth, a
 
 The cost is a question for an edit in place that keeps the size and date, and also changes the name or mode.
 
-A `--path` that has only the new name now looks for the old one in that file's folder and those above it, which the run reads anyway.
+A `--path` that has only the new name looks for the old one too. The first fix searched that file's folder and those above it. It missed a move from elsewhere, a move into a new folder that is shared whole, and a move over another file.
 
-**Left:** tmpfs, exFAT and sshfs. A `--path` that has only the new name of a file from some other folder. And a rename or `chmod` before the first `share` by release 0.8.
+Now it also searches each folder of the last version that was stored after the file's birth. A record that names an inode cannot be older than that inode, and nor can the records above it. The dates of the library's packs tell, so nothing more is stored.
 
-## Why the rest stays
+| Way | Processor time of `share --path` for one new frame, among 200,000 files |
+|---|---|
+| Read the whole version | 191 to 234 ms |
+| Keep an index of inodes | A write in every publication, and a new file to keep sound |
+| **Read what was stored since the file's birth** | 47 to 55 ms, against 46 to 52 with the first fix |
+
+Those are three runs each of a test build, on a busy machine. The first row is what a file costs that is older than the share.
+
+If the folder's disk has a clock that is ahead of the home's, a file that was published within that lead is sought only as by the first fix.
+
+**Left:** tmpfs, exFAT and sshfs. And a rename or `chmod` before the first `share` by release 0.8.
+
+## Why the rest has no fix
 
 On those three disks a write through a mapping, or one that puts the date back, changes the bytes and no stamp. That is all that rot does, and calling both damage was built and failed. Before the first `share` by release 0.8 the inode was not stored.
 
-The move could be caught, by reading the whole version for each new frame, or by an index of inodes that every publication would keep. Both make `--path` slower for all, for a case in which the old name stays in the share with its sound hash.
-
 ## Test
 
-`tests/cli/publishing/held_files.rs` has five kinds of change, a watch, and the twins. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` moves the file to another folder and shares the new name alone, and is expected to fail.
+`tests/cli/publishing/held_files.rs` has five kinds of change, three moves under `--path`, a watch, and the twins. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` rots a file on tmpfs, and is expected to fail.

@@ -56,6 +56,27 @@ fn so_it_is_if_only_its_new_name_is_shared() {
 }
 
 #[test]
+fn so_it_is_wherever_it_came_from() {
+    for (change, path, name) in [
+        ("mv sh/1 take; mv sh/2 sound", "take --path sound", "take"),
+        ("mkdir -p cut/1; mv sh/1 cut/1/take", "cut", "cut/1/take"),
+        ("mv sh/1 a", "a", "a"),
+    ] {
+        let (cluster, line) = (mirrored(), format!("{SHARE} --path {path}"));
+        shell(&cluster, &format!("cd reel; {ROT}; {change}; echo later > b"));
+        cluster.admin().ok(&format!("{SHARE} --path b"));
+        for _ in 0..2 {
+            let told = question(&cluster.admin(), &line);
+            assert!(told.contains(&format!("`{name}`, which may be damaged")), "{told}");
+        }
+        assert_eq!(names(&cluster, "").contains("sound"), change.contains("sound"));
+        shell(&cluster, &format!("touch reel/{name}"));
+        cluster.admin().ok(&line);
+        assert_eq!(newest(&cluster, name), "Xh/1");
+    }
+}
+
+#[test]
 fn a_watch_holds_it_too() {
     let cluster = mirrored();
     let watch = cluster.admin().start(&format!("{SHARE} --watch"));

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, LazyLock, Weak};
+use std::time::SystemTime;
 
 use countdown_host::durable;
 use countdown_model::{Hash, ShareId, SharePath};
@@ -16,7 +17,7 @@ use super::copy::FileCopy;
 use super::disk::OpenFile;
 use super::format1::{self, Image};
 use super::inventory::OBJECTS;
-use super::layout::{ShareDir, TREES};
+use super::layout::{FOLDERS, ShareDir, TREES};
 use super::loaded_folders::{LoadedFolders, Slot};
 use super::small_files;
 use super::stored_folder::{Address, Below, Held, Place, StoredFolder};
@@ -232,6 +233,18 @@ impl StoredVersion {
         is_wanted: impl FnMut(&SharePath, Address) -> bool + Send + 'a,
     ) -> impl Iterator<Item = Result<StoredFolder, Fault>> + Send + 'a {
         self.walk(self.top.address, SharePath::root(), start, is_wanted)
+    }
+
+    /// Tells whether the folder at an address may have been stored at `time` or later.
+    pub fn is_stored_since(&self, time: SystemTime) -> impl FnMut(Address) -> bool + Send {
+        let mut packs = BTreeMap::new();
+        move |address| {
+            let Address::Stored(place, _) = address else { return false };
+            *packs.entry(place.pack).or_insert_with(|| {
+                let pack = self.share_dir.pack(&FOLDERS, place.pack);
+                pack.metadata().and_then(|it| it.modified()).is_ok_and(|it| it >= time)
+            })
+        }
     }
 
     /// Reads a folder and then those in it, and keeps none. One that is not wanted is skipped with

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::iter::successors;
 
-use countdown_content::store::{FileCopy, Run, Scan, Status, StoredVersion};
+use countdown_content::store::{FileCopy, Item, Run, Scan, Status, StoredVersion};
 use countdown_model::{Scope, SharePath};
 
 use super::{Comparison, Hold};
@@ -46,7 +46,7 @@ impl Comparison<'_> {
             changed.filter_map(|(path, _)| Some((path.clone(), last.copy_of(path).ok()??)));
         let mut earlier = HashMap::<_, Vec<_>>::new();
         for (path, FileCopy { entry, spot }) in
-            changed.chain(self.beside_new_files(&last, scan, only))
+            changed.chain(self.former_names(&last, (run, scan), only))
         {
             let Some(inode) = spot.inode else { continue };
             let file = (inode.file(), entry.size, entry.attributes.modified);
@@ -76,27 +76,41 @@ impl Comparison<'_> {
         self.held.extend(above);
     }
 
-    /// The files outside `only` that `last` has in the folders of new ones, which may be their old names. To
-    /// search further would read the whole version for each new frame.
-    fn beside_new_files(
+    /// The files outside `only` that `last` has with the dates of new ones, which may be their old names.
+    ///
+    /// A folder that names an inode was stored after that inode's birth, and so were the folders above it. So a
+    /// new frame costs a look at what was published since it was begun, and not at the whole version. The new
+    /// files' own folders are read in any case, as the home's disk may have another clock.
+    fn former_names(
         &self,
         last: &StoredVersion,
-        scan: &Scan,
+        (run, scan): (&Run, &Scan),
         only: &Scope,
     ) -> Vec<(SharePath, FileCopy)> {
-        let is_new = |path| self.paths.get(path).is_some_and(|it| it.base().is_none());
-        let new = scan.files().filter(|it| is_new(&it.path));
-        let new = Vec::from_iter(
-            new.filter(|it| it.path.parent().is_some_and(|it| !only.covers_all(&it))),
-        );
-        if new.is_empty() {
+        if only.covers(&SharePath::root()) {
             return Vec::new();
         }
+        let is_new = |item: &&Item| {
+            let had = || last.copy_of(&item.path).ok()??.spot.inode;
+            self.paths.get(&item.path).is_some_and(Sides::is_changed)
+                && !item.status.has_one_time()
+                && had().is_none_or(|it| it.file() != item.status.inode.file())
+        };
+        let new = Vec::from_iter(scan.files().filter(is_new));
+        let birth = |item: &&Item| {
+            let found = run.folder.join(item.on_disk()).symlink_metadata().ok()?;
+            found.created().or(found.modified()).ok()
+        };
+        let Some(first_birth) = new.iter().filter_map(birth).min() else { return Vec::new() };
         let dates = HashSet::<_>::from_iter(new.iter().map(|it| Some(it.status.modified)));
         let ways = HashSet::<_>::from_iter(new.iter().flat_map(|it| it.path.lineage()));
-        let files = last.files(0, |folder, _| ways.contains(folder.as_str())).flatten();
-        let alike =
-            files.filter(|it| dates.contains(&it.1.attributes.modified) && !only.covers(&it.0));
+        let mut is_recent = last.is_stored_since(first_birth);
+        let files = last.files(0, |folder, address| {
+            !only.covers(folder) && (ways.contains(folder.as_str()) || is_recent(address))
+        });
+        let alike = files
+            .flatten()
+            .filter(|it| dates.contains(&it.1.attributes.modified) && !only.covers(&it.0));
         alike.filter_map(|(path, _, copy)| Some((path, copy?))).collect()
     }
 
