@@ -51,3 +51,5 @@ A later round of fixes left eleven, and they were read again in the same way. Ea
 | [A late removal](bugs/late-removal-undoes-anothers-addition.md), in what is left of it | The fix costs more: two owners could hold off a removal |
 
 The reader did not agree on four. [The home from a snapshot](bugs/snapshot-answers-for-a-later-exclude.md) was mended. [The draft after two upgrades](bugs/draft-undoes-a-fix-after-two-upgrades.md), [the locked record](bugs/unshared-record-loses-a-deletion.md) and [the plain copy](bugs/plain-copy-replaces-all.md) each have a fix that is not built. All four arguments had looked for the missing fact in one place only, or had forgotten that a question needs no fact.
+
+The draft and the locked record have since been mended. In both, the group had the missing fact, or could keep it as a trace.

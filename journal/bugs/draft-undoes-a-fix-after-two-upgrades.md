@@ -1,6 +1,6 @@
 # An old draft undoes a fix that release 0.6 fetched, once 0.7 has shared the folder
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,14 +18,18 @@ Release 0.7 gave the record its own form, and left the rows as the folder's own 
 
 See that fix. A plain `get` of the newest version into the folder marks the rows, and ends it. `get --delete`, which was advised, is refused unless the folder is behind.
 
-## Why the rest has no fix
+## Two wrong guesses
 
-Release 0.7 has already overwritten the fact. Its record of such a folder equals that of a folder which published those files itself, and there putting an older file back is an edit that needs no option. Doubting every row of a record from 0.7 would ask that of every upgraded owner, to guard the few that fetched under 0.6.
+We first held that release 0.7 had overwritten the fact. A second reading found it in the home's `cache/copies`, which a cleared cache would lose. Both had overlooked the row itself. It has the number of the version at which it was recorded, and the group knows who published that.
 
-## A second reading
+## Fix
 
-Not agreed. The folder's record has lost the fact, but the home has not: `get` keeps its own record in `cache/copies`, and the script's homes have one. A row whose content that record marks as downloaded could count as fetched. That fails only if the cache was cleared, or another device fetched. It was not built.
+The first `share` by release 0.8 marks a row of release 0.7 as fetched if another device is known to have published its version. The record's head then says that this was done. A sole owner's rows stay as they are.
+
+That passed the bug's script, and would have missed most real folders: the group forgets a version's publisher at a prune. Marking those rows too would take the guard that a job's own work has against `get`. So they keep their standing, and the head notes the last such version. If the share has several owners, a draft that is older than a file from before then raises the question. As for records of 0.6, another folder of a sole owner counts as the folder itself.
+
+The cost is one listing of the versions for each folder. And where there are several owners, putting back an older draft of one's own file needs `--allow-revert`, if that file was last published before the upgrade and its version is pruned.
 
 ## Test
 
-`scripts/known-bugs/operator/draft-undoes-a-fix-after-two-upgrades.py` is expected to fail. It starts from homes that the two releases recorded.
+`a_draft_does_not_replace_a_fix_that_0_6_fetched_into_a_folder_that_0_7_shared` in `tests/cli/upgraded_homes` starts from homes that the two releases recorded. So does `nor_once_the_group_has_forgotten_who_published_the_fix`. An edit there needs no option.

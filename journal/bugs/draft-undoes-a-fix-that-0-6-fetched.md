@@ -32,7 +32,7 @@ Run `get --delete` once in each owner's copy after the upgrade.
 
 The first `share` on a record of release 0.6 rewrites its files' rows as fetched, in all of the record, if another device has published the share. A row keeps its standing if this device published the version that it names. Without that exception `get --replace` of an earlier version would overwrite the folder's own work, which only unfetched rows guard against. A record that was never shared is rewritten whole, which replaces the special case above.
 
-An owner's own older draft needs `--allow-revert` once, if the group has forgotten who published that file. A record that release 0.7 has since shared cannot be told from one of its own, so [that stays open](draft-undoes-a-fix-after-two-upgrades.md).
+An owner's own older draft needs `--allow-revert` once, if the group has forgotten who published that file. A record that release 0.7 has since shared [was mended later](draft-undoes-a-fix-after-two-upgrades.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Under a locked top folder, the deletion of another user's file is not published
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -24,16 +24,19 @@ A user whose record goes to its home also notes each change that it publishes, i
 
 The plan moved the whole record there. A user may have several such folders, and every run would have had to find them before its scan.
 
-**Left:** the lead deletes the very folder that has the notes. That is the same evidence as a job's frames from another folder, which must stay.
+The notes go if the lead deletes the very folder that has them. We first held that to have no fix, as the lead's disk then looks as it does after a job's frames from another folder. But the artist's device knows which folder it published from.
 
-## Why the rest has no fix
+So before it publishes, that device also gives the group a trace of each new file, hashed with the folder's identity. A `share` that is behind at files which it never had asks for those traces. It keeps each file that has one, publishes the rest, and exits with 2 until `--delete-unseen` or `get` settles it.
 
-Once the folder with the notes is gone, the lead's disk has no trace that the artist's file was ever in it. The same record and share result if a job published that file from another machine, and there deleting it would lose the only copy of work that the lead never saw. `share` keeps the file, names it as one that the folder is behind at, and `--delete-unseen` deletes it.
+| Not taken | Why |
+|---|---|
+| Delete such a file without a question | The artist may have shared a read-only copy, which has the same record |
+| Ask whenever a deleted folder stays for unseen files | A sole owner with a farm would be asked, and a shot that the lead never shared would be missed |
+| One trace for each folder | Nothing would end the question for a job's later frames there |
+| Ask the artist's device | It may be off |
 
-## A second reading
-
-Not agreed. The lead's disk cannot tell the two histories apart, but the artist's device knows which folder it published from. A version could carry that folder's identity, or `share` could ask the publisher. It was not built.
+It needs no new message. A folder that is behind at unseen files makes one more query, and more only if such a user has ever published from it. That user's new files count towards its 65,536 traces.
 
 ## Test
 
-`tests/cli/publishing/locked_records.rs`. `scripts/known-bugs/writes/unshared-record-loses-a-deletion.py` now deletes the whole shot, and is expected to fail.
+`tests/cli/publishing/locked_records.rs`. `the_lead_is_asked_about_a_file_that_was_deleted_along_with_the_notes` has both answers, and the same device's frame from another folder, which raises no question.

@@ -4,7 +4,10 @@
 //! path meets only those of folders above it. So the paths are looked up in the share's latest versions,
 //! and in each that a capability pins.
 
+mod deleted_links;
+
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
@@ -15,6 +18,7 @@ use countdown_model::{Hash, Name, Refusal, Scope, SharePath, escape};
 use countdown_publisher::{Contents, with_contents};
 use futures::stream::{self, StreamExt};
 
+use self::deleted_links::DeletedLink;
 use super::link_targets::{self, joined};
 use super::scope::Compare;
 use crate::context::Context;
@@ -171,6 +175,7 @@ impl Lookup {
             let unread = client.not_granted_for_reading(share.name.clone(), typed.clone()).await?;
             self.missing.retain(|item| unnamed.contains(item) || !unread.contains(item));
         }
+        let mut links = deleted_links::among(client, share, &self.missing).await?;
         let library = context.library()?;
         let may_be_held = |it: &&KeptVersion| {
             it.mirrors > 0 || it.has_holders || library.catalog(share.id, it.root).is_ok()
@@ -184,6 +189,10 @@ impl Lookup {
                 with_contents(&context.publishing(), client, share, version.root, parts, look)
                     .await
             else {
+                let number = version.view.map_or(0, |it| it.number);
+                links.retain(|it| {
+                    number < it.last_in || (number > it.last_in && self.missing.contains(&it.item))
+                });
                 continue;
             };
             let is_gone = match why.downcast_ref() {
@@ -201,11 +210,33 @@ impl Lookup {
         let roots = Vec::from_iter(unheld.map(|it| it.root).take(VERSIONS_SEARCHED - 1));
         if !named.is_empty() && !roots.is_empty() {
             let paths = widest(Some(joined(named.into_iter())?)).await?;
-            self.targets.extend(ask_where_links_led(client, share, roots, paths).await?);
+            let answers = ask_where_links_led(client, share, roots, paths).await?;
+            self.targets.extend(answers.into_values().flatten());
         }
         // A path that a grant names was spelled right, even if no version has it.
         self.missing.retain(|item| unnamed.contains(item));
-        Ok(())
+        self.follow_unlisted(client, earlier, links).await
+    }
+
+    /// For the `links` whose last versions could not be listed. Goes on after a failure.
+    async fn follow_unlisted(
+        &mut self,
+        client: &Client,
+        Earlier { share, versions, .. }: &Earlier,
+        links: Vec<DeletedLink>,
+    ) -> Result<()> {
+        let (mut by_version, mut result) = (BTreeMap::<_, Vec<_>>::new(), Ok(()));
+        links.into_iter().for_each(|it| by_version.entry(it.last_in).or_default().push(it.item));
+        for (last_in, items) in by_version {
+            match deleted_links::targets(client, (share, versions), &items, last_in).await {
+                Ok(mut targets) => {
+                    targets.retain(|it| !self.targets.contains(it));
+                    self.targets.extend(targets);
+                }
+                Err(why) => (self.missing, result) = (items, Err(why.into())),
+            }
+        }
+        result
     }
 
     /// Follows the paths in each pinned version. That may be as slow, so it comes last.

@@ -3,13 +3,14 @@
 //! Only the publishers may still have a version with the link, and they serve none that no capability names.
 //! The answer has paths alone, so it brings back no file that was excluded since.
 
+use std::collections::BTreeMap;
 use std::iter::successors;
 
 use countdown_client::Client;
 use countdown_content::{Catalog, Kind, Library};
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
-use countdown_model::{Frames, Hash, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{Frames, Hash, Name, Refusal, Scope, ShareId, SharePath};
 use futures::future::join_all;
 
 use crate::calls::serving;
@@ -23,15 +24,15 @@ pub async fn ask_where_links_led(
     share: &ShareView,
     roots: Vec<Hash>,
     paths: Scope,
-) -> Result<Vec<Scope>, Refusal> {
+) -> Result<BTreeMap<Name, Option<Scope>>, Refusal> {
     let mut peers = serving(client).await?;
     peers.retain(|name, _| share.owners.contains(name));
     let request = Upkeep::FormerLinks { roots, paths };
     let ask = |at| client.ask_peer(at, &share.name, request.clone());
-    let mut all = Vec::new();
-    for answer in join_all(peers.values().map(ask)).await {
+    let mut all = BTreeMap::new();
+    for (owner, answer) in peers.keys().zip(join_all(peers.values().map(ask)).await) {
         match answer {
-            Ok(FromMirror::Targets(targets)) => all.extend(targets),
+            Ok(FromMirror::Targets(targets)) => drop(all.insert(owner.clone(), targets)),
             // They are too many for one answer.
             Err(Refusal::BadInput(why)) => return Err(Refusal::Unavailable(why)),
             _ => {}

@@ -8,7 +8,7 @@ use countdown_content::Library;
 use countdown_mirror::{OtherOffers, ShareRecords, check_former_copy, offer};
 use countdown_model::Refusal;
 use countdown_model::excludes::Basis;
-use countdown_publishing::{Shared, Sharing};
+use countdown_publishing::{Shared, Sharing, deleted_links};
 use countdown_receiver::Batch;
 use tokio::task::block_in_place;
 
@@ -87,6 +87,10 @@ impl Share {
             offers = if self.allow_unmirrored { offered.unwrap_or_default() } else { offered? };
         }
         note()?;
+        let links = deleted_links::traces_of(&proposal(shared).deleted_links);
+        let own_files = block_in_place(|| proposal(shared).traces_for_other_users());
+        let facts = own_files.into_iter().chain(links).map(|it| (it, share.number + 1));
+        client.add_traces(name, &Vec::from_iter(facts)).await?;
         // A publisher may have been dismissed, and only publishing appoints it again.
         let serves =
             async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);

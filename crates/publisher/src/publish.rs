@@ -162,7 +162,7 @@ impl Share {
             settle_deliveries(context, client, (&self.name, &self.folder), replaces_all).await?;
         }
         let mut widened = None;
-        let (scope, shared) = loop {
+        let (scope, mut shared) = loop {
             let scope = widened.clone().unwrap_or_else(|| round.scope(&start));
             let made = self.make_version(context, client, library, &start, &scope, round).await;
             let shared = match made {
@@ -186,6 +186,10 @@ impl Share {
                 break (scope, shared);
             }
         };
+        if let Some(proposal) = shared.proposal.as_mut().filter(|_| round.delivered.is_none()) {
+            let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
+            withdrawals.hold_other_users_files(proposal).await?;
+        }
         let (version, proposal) = (shared.version, proposal(&shared));
         if let Some(delivered) = &round.delivered {
             let version = library.unbound_catalog(&self.name, version.root)?;

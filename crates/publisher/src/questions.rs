@@ -34,6 +34,11 @@ pub(super) fn about(held: &BTreeMap<SharePath, Hold>) -> Option<String> {
                 "did not publish {paths}, which is equal to a file that the share has deleted; \
                  remove it, or publish it with --allow-revert and a --path for each"
             ),
+            Hold::AnotherUsers => format!(
+                "keeps {paths} in the share, which another user published from this folder and which \
+                 is gone here; delete that with --delete-unseen and a --path for each, or fetch it \
+                 with `get`"
+            ),
             Hold::Outdated => format!(
                 "did not publish {paths}, which a later version has replaced or deleted; fetch the \
                  later one with `get --delete`, or put this one back with --allow-revert and a --path \

@@ -50,6 +50,7 @@ impl Share {
             resumed: start.live().map_or(0, |share| share.resumed),
             untraced: start.live().map_or(0, |share| share.untraced),
             is_by_another: start.is_by_another(),
+            has_other_owners: start.live().is_some_and(|share| share.owners.len() > 1),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
             ancestors: start.share.iter().flat_map(|it| it.ancestors.clone()).collect(),
             homes_newest: start

@@ -115,6 +115,17 @@ impl<'a> Withdrawals<'a> {
         Ok(found)
     }
 
+    /// Asks about the files that another user has published from the folder, and that are gone there.
+    pub async fn hold_other_users_files(&self, proposal: &mut Proposal) -> Result<()> {
+        let Some(any) = block_in_place(|| proposal.trace_of_other_users()) else { return Ok(()) };
+        if !self.client.replacements(self.share, &[any]).await?.is_empty() {
+            let traces = block_in_place(|| proposal.traces_of_unseen_files());
+            let found = self.client.replacements(self.share, &traces).await?;
+            block_in_place(|| proposal.hold_other_users_files(&found));
+        }
+        Ok(())
+    }
+
     /// Refuses the new files that may have been withdrawn by a version of which no trace is at hand.
     /// After a restore, a folder that had all of the backup's version is taken for the latest one.
     pub async fn require_no_untraced(

@@ -9,6 +9,7 @@
 
 mod base;
 mod behind_links;
+pub mod deleted_links;
 mod disks;
 mod excludes;
 mod patterns;

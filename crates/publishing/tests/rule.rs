@@ -154,6 +154,7 @@ impl Show {
                 number,
                 resumed,
                 is_by_another: publisher != owner,
+                has_other_owners: true,
                 is_restored,
                 homes_newest,
                 numbered: self.ledger.numbered.clone(),

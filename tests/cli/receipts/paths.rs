@@ -4,7 +4,7 @@ use std::os::unix::fs::symlink;
 
 use countdown_model::limits::SCOPE_ITEMS;
 
-use crate::common::{Cluster, write};
+use crate::common::{Cluster, eventually, write};
 use crate::true_copies::shell;
 
 /// `peer-1` shares two versions of a plate, with links to the later one.
@@ -250,22 +250,46 @@ fn the_publisher_tells_where_deleted_frames_and_their_folders_led() {
     }
 }
 
-/// An open bug: see `journal/bugs/deleted-links-target-is-spared.md`.
-#[test]
-#[should_panic = "the target was spared with exit 0"]
-fn so_it_is_if_no_running_device_has_a_version_with_the_link() {
+/// `peer-1` has published each of the `changes`, and stopped. The mirror has only the version after them.
+/// Returns a following grant of `v003` too, beside one that names `path`.
+fn changed_by_an_absent_owner(path: &str, changes: &[&str]) -> (Cluster, String) {
     let cluster = studio();
     let owner = cluster.device("peer-1");
-    let grant = |how| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {how}"));
-    let [_, target] = ["latest --follow", "v003 --follow"].map(grant);
-    std::fs::remove_file(cluster.path("reel/latest")).unwrap();
-    owner.ok("share reel --name reel");
+    let grant =
+        |path| owner.ok(&format!("grant reel --to agent-1 --reads 9 --follow --path {path}"));
+    let [_, target] = [path, "v003"].map(grant);
+    for change in changes {
+        shell(&cluster, &format!("cd reel; {change}"));
+        owner.ok("share reel --name reel --delete");
+    }
     owner.ok("mirror add reel --to admin");
     owner.ok("share reel --name reel --wait");
     cluster.stop("peer-1");
-    let revoked = cluster.admin().run("revoke --share reel --path latest").code;
-    let read = cluster.agent(1).run(&format!("cat {target} v003/p.1.exr")).code;
-    assert!((revoked, read) != (0, 0), "the target was spared with exit 0");
+    (cluster, target)
+}
+
+#[test]
+fn a_deleted_link_that_no_running_device_can_follow_fails_the_revocation_until_one_can() {
+    for (path, changes) in [
+        ("latest", &["rm latest"][..]),
+        ("cut/p.#.exr@7-8", &["rm cut/p.7.exr"]),
+        ("v002/p.1.exr", &["rm -r v002; ln -s v003 v002", "rm v002", "echo later > notes"]),
+    ] {
+        let (cluster, target) = changed_by_an_absent_owner(path, changes);
+        let revoke = format!("revoke --share reel --path {path} --wait");
+        let ran = cluster.admin().run(&revoke);
+        assert!(ran.code == 6 && ran.stderr.contains("while `peer-1` serves"), "{ran:?}");
+        cluster.restart("peer-1");
+        eventually("the owner answers", || (cluster.admin().run(&revoke).code == 0).then_some(()));
+        cluster.agent(1).refused(4, &format!("cat {target} v003/p.1.exr"));
+    }
+}
+
+#[test]
+fn a_deleted_shot_is_revoked_without_its_owner_though_a_link_went_with_it() {
+    let (cluster, other) = changed_by_an_absent_owner("v002", &["rm -r v002 latest"]);
+    cluster.admin().ok("revoke --share reel --path v002");
+    cluster.agent(1).bytes(&format!("cat {other} v003/p.1.exr"));
 }
 
 /// Only `peer-2` still has the first version, and only its `mirrored` paths. There `hero` led to

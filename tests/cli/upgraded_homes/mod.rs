@@ -24,3 +24,26 @@ fn carry_on(release: &str) {
     let ran = Ran::of(story.args([BINARY, &format!("{HERE}/release-{release}.tar.gz")]), "");
     assert_eq!(ran.code, 0, "{}", ran.stderr);
 }
+
+#[test]
+fn a_draft_does_not_replace_a_fix_that_0_6_fetched_into_a_folder_that_0_7_shared() {
+    share_a_draft_in(&["copy"]);
+}
+
+#[test]
+fn nor_once_the_group_has_forgotten_who_published_the_fix() {
+    share_a_draft_in(&["copy", "--late"]);
+}
+
+#[test]
+fn nor_one_in_a_plain_copy_of_a_mirrors_tree_of_0_7() {
+    share_a_draft_in(&["tree"]);
+}
+
+fn share_a_draft_in(how: &[&str]) {
+    let sandbox = Sandbox::new();
+    let mut story = sandbox.command("bash");
+    let ran =
+        Ran::of(story.args([&format!("{HERE}/two-upgrades.sh"), "play", BINARY]).args(how), "");
+    assert_eq!(ran.code, 0, "{ran:?}");
+}

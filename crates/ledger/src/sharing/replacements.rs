@@ -57,7 +57,7 @@ impl Ledger {
         self.untraced.0.get(&share).copied().unwrap_or_else(|| self.newest_number(share))
     }
 
-    /// A trace confirms a guess at a file's path and content, so only owners may ask.
+    /// A trace confirms a guess at a file's path and content, so only those may ask who can list a version.
     pub(crate) fn replacements_of(
         &self,
         by: DeviceRef,
@@ -65,7 +65,7 @@ impl Ledger {
         traces: &[u64],
     ) -> Result<Vec<Replacement>, Refusal> {
         require_few_traces(traces)?;
-        let share = self.owned_share(by, name, "publish a version of it")?;
+        let share = self.overseen_share(by, name, "ask what its versions replaced")?;
         let find = |&trace: &u64| {
             let (publisher, number) = self.replacements.of((share, trace))?;
             Some(Replacement { trace, number, is_own: publisher == by })

@@ -44,6 +44,7 @@ fn only_a_version_that_is_published_leaves_traces_and_only_owners_see_them() {
     assert_eq!(world.ask("owner", too_many).unwrap_err().outcome(), Outcome::BadInput);
     assert_eq!(known(&world, &[0, 1, 2, 3]), [(1, true), (2, true)]);
     assert_eq!(world.query("ann", asking(&[1])).unwrap_err().outcome(), Outcome::Denied);
+    assert!(world.query("admin", asking(&[1])).is_ok());
     world.check();
 }
 

@@ -28,7 +28,7 @@ pub use self::record::{LastRecord, Record, take_folders_turn};
 pub use self::rule::{Allowed, Change, Merge};
 pub(crate) use self::rule::{Occasion, Sides, merge};
 pub(crate) use self::store::{Edits, Head};
-pub(crate) use self::traces::trace_of;
+pub(crate) use self::traces::{fact, trace_of};
 pub(crate) use self::untraced::Doubt;
 
 /// What a path holds: a file's bytes and executable bit, a link's target, or a folder. Times are no

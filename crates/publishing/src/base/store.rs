@@ -67,6 +67,9 @@ pub(crate) struct Head {
     /// The number of the last version when a `--path` found the folder with no record or no untouched file,
     /// and files missing outside that path.
     pub reset_at: Option<u64>,
+    /// A row from before this version may be of a file that release 0.6 fetched, though it has no mark. `None` until
+    /// release 0.8 has shared the folder.
+    pub unmarked_before: Option<u64>,
 }
 
 /// A record's folder, locked until this is dropped.
@@ -155,7 +158,7 @@ impl Store {
     fn head_in(dir: &RecordDir) -> io::Result<Head> {
         let Some(bytes) = dir.read(HEAD)? else { return Ok(Head::default()) };
         // A zero is the `None` of a field that the head's release did not have.
-        postcard::from_bytes(&[body_of(&bytes)?, &[0; 8]].concat()).map_err(|_| damaged())
+        postcard::from_bytes(&[body_of(&bytes)?, &[0; 16]].concat()).map_err(|_| damaged())
     }
 
     /// The paths that `scope` covers or leads through. It reads only the chunks around them.

@@ -82,6 +82,12 @@ impl Change {
     }
 }
 
+/// A trace of some other `kind` of fact, which the group keeps beside those of replaced files.
+pub(crate) fn fact(kind: &str, parts: &[&[u8]]) -> u64 {
+    let hash = blake3::Hasher::new_derive_key(kind).update(&parts.join(&0)).finalize();
+    u64::from_le_bytes(short(hash))
+}
+
 /// Stands for `path` having this file or link.
 pub(crate) fn trace_of(path: &SharePath, state: State) -> Option<u64> {
     trace(path, None, Some(state))

@@ -7,6 +7,7 @@ mod emptied;
 mod gathering;
 mod holding;
 mod old_fetches;
+mod others_files;
 mod outdated;
 mod restored;
 mod unchanged;
@@ -20,7 +21,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_content::store::{At, Node, Run, Scan, StoredVersion, shown};
+use countdown_content::store::{At, Node, Run, Scan, StoredVersion, Target, shown};
 use countdown_content::{LibraryError, Modified, RECORD_FOLDER, Wait};
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 
@@ -46,6 +47,7 @@ pub struct Publishing {
     pub untraced: u64,
     /// Whether another device published the newest version.
     pub is_by_another: bool,
+    pub has_other_owners: bool,
     /// Whether the newest version is a backup's, which later ones may have replaced.
     pub is_restored: bool,
     /// The groups that the share was restored from, oldest first, each with its backup's number.
@@ -96,6 +98,8 @@ pub enum Hold {
     NameOfRotten,
     /// It is new, and has the bytes of a file in the folder that the share has deleted.
     CopyOfDeleted,
+    /// Another user has published it from this folder, which no longer has it.
+    AnotherUsers,
 }
 
 impl Hold {
@@ -127,6 +131,8 @@ pub struct Proposal {
     pub adds_nothing: bool,
     /// The files and links that new excludes take out of the share.
     pub excluded: Vec<SharePath>,
+    /// The links of the newest version that this one lacks.
+    pub deleted_links: Vec<SharePath>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
     pub unknown: Option<String>,
     /// The version takes no account of the newest: there is none, or it is given up.
@@ -137,6 +143,7 @@ pub struct Proposal {
     pub continues: Option<Hash>,
     /// The files and links outside the scope that leave the share, as a lost version withdrew them.
     pub withdrawn_outside: Vec<SharePath>,
+    unseen: Vec<others_files::Unseen>,
     record: Record,
     /// False while a watched folder seems to be being deleted. A new record in it would make `rm -r` fail, and
     /// the watch has the record in memory.
@@ -152,6 +159,7 @@ pub struct Proposal {
     ignore_text: Option<Option<Hash>>,
     outdated_texts: Option<Vec<String>>,
     reset_at: Option<u64>,
+    unmarked_before: u64,
     /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
     was_in_step: bool,
     is_in_step: bool,
@@ -275,12 +283,12 @@ impl Sharing<'_> {
         old_bases::exist(&self.library.layout().share_dir(name))
     }
 
-    /// Whether release 0.6 was the last to share `folder`.
+    /// Whether release 0.6 or 0.7 was the last to share `folder`.
     pub fn has_old_record(&self, name: &Name, folder: &Path, group: GroupId) -> bool {
         let head = folder
             .canonicalize()
             .and_then(|it| record_of(&self.library.layout().share_dir(name), &it, group).head());
-        head.is_ok_and(|it| it.last.is_some() && it.identity.is_none())
+        head.is_ok_and(|it| it.last.is_some() && it.unmarked_before.is_none())
     }
 
     /// For a share that has ended: drops the bases that the library keeps. The next [forgetting](countdown_content::Library::forget) frees their disk.
@@ -315,7 +323,7 @@ impl Proposal {
             (head.origin, head.identity) = (self.origin, Some(identity(&self.folder.0)));
             head.disks = Some(self.disks.inner());
             head.outdated_texts.clone_from(&self.outdated_texts);
-            head.reset_at = self.reset_at;
+            (head.reset_at, head.unmarked_before) = (self.reset_at, Some(self.unmarked_before));
             head.place = self.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !self.was_in_step);
         })
@@ -352,6 +360,11 @@ fn state_in(version: &StoredVersion, path: &SharePath) -> Option<Option<State>> 
         At::Folder(_) => State::Folder,
         At::Leaf(target) => State::of(&target.kind()),
     }))
+}
+
+fn is_a_link_in(version: &StoredVersion, path: &SharePath) -> bool {
+    let found = version.top(Wait::Yes).ok().and_then(|top| Some(top.get(path).ok()??.at));
+    matches!(found, Some(At::Leaf(Target::Link(_))))
 }
 
 /// The date that `version` has for `path`.

@@ -22,9 +22,19 @@ pub(crate) struct Notes<'a> {
 }
 
 impl Record {
+    /// Whether this user's rows go to the home, though the folder has a record.
+    fn is_beside_anothers(&self) -> bool {
+        self.dir() != self.dir_in_folder() && Store::exists(&self.dir_in_folder())
+    }
+
+    /// If this user leaves notes, the folder's identity as its other users know it.
+    pub(crate) fn identity_for_others(&self) -> Option<String> {
+        Store::peek(&self.dir_in_folder()).ok()?.identity.filter(|_| self.is_beside_anothers())
+    }
+
     /// Notes the `published` rows, if they went to the home though the folder has a record.
     pub(crate) fn leave_notes(&self, published: &Edits) -> io::Result<()> {
-        if self.dir() == self.dir_in_folder() || !Store::exists(&self.dir_in_folder()) {
+        if !self.is_beside_anothers() {
             return Ok(());
         }
         let mut rest = Vec::from_iter(published);

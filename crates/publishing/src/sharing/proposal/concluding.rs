@@ -3,7 +3,7 @@
 use countdown_content::store::{FileCopy, Run, Scan, StoredVersion};
 use countdown_model::{Hash, Scope, SharePath};
 
-use super::{Comparison, Hold, Proposal, unchanged};
+use super::{Comparison, Hold, Proposal, is_a_link_in, unchanged};
 use crate::base::{
     Change, Deletions, Edits, LastShared, Merge, Origin, Others, Recorded, Sides, Standing, State,
 };
@@ -34,6 +34,11 @@ impl Comparison<'_> {
             && !merge.changes.is_empty()
             && merge.changes.iter().all(Change::is_a_deletion);
         let continues = self.continued_version();
+        let gone = merge.changes.iter().filter(|it| it.withdraws()).map(|it| &it.path);
+        let links =
+            gone.chain(&excluded).filter(|path| newest.is_some_and(|it| is_a_link_in(it, path)));
+        let deleted_links = links.cloned().collect();
+        let unseen = self.unseen(&merge);
         let former = self.rows_of_former_files(&merge, is_whole);
         merge.before = self
             .imported
@@ -54,6 +59,7 @@ impl Comparison<'_> {
             held: self.held,
             put_off: self.put_off,
             excluded,
+            deleted_links,
             doubtful: self.doubt.map_or(Vec::new(), |it| it.among(&merge, &self.paths, only)),
             origin: if is_recorded { Origin::Recorded } else { self.head.origin },
             lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
@@ -70,6 +76,7 @@ impl Comparison<'_> {
                     .last
                     .and_then(|it| run.version(it))
                     .is_some_and(|it| unchanged::serves_all(&it, run, scan)),
+            unseen,
             record: self.record,
             writes_record: !is_going,
             others: self.others,
@@ -84,6 +91,7 @@ impl Comparison<'_> {
             ignore_text: self.publishing.ignore_text,
             outdated_texts: self.head.outdated_texts,
             reset_at: self.head.reset_at.filter(|_| !is_whole),
+            unmarked_before: self.head.unmarked_before.unwrap_or(0),
             was_in_step: self.is_in_step && merge.behind.is_empty(),
             is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
             merge,

@@ -90,8 +90,13 @@ impl<'a> Comparison<'a> {
         let mut paths = HashMap::with_capacity(rows.len());
         let mut corrected = match others {
             Others::Dropped => Edits::new(),
-            _ => old_fetches::marked(&record, &head, publishing.group, Publishers::of(publishing))
-                .map_err(|cause| unreadable(&record, &cause))?,
+            _ => old_fetches::marked(
+                &record,
+                &mut head,
+                publishing.group,
+                Publishers::of(publishing),
+            )
+            .map_err(|cause| unreadable(&record, &cause))?,
         };
         corrected.extend(left_over.iter().map(|path| (path.clone(), Recorded::default())));
         let rows = rows.into_iter().filter(|(path, _)| !left_over.contains(path));

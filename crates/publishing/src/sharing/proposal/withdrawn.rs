@@ -8,8 +8,9 @@ use countdown_content::Modified;
 use countdown_content::store::{Run, Scan, StoredVersion};
 use countdown_model::{Refusal, Scope, SharePath};
 
+use super::old_fetches::may_be_fetched;
 use super::{Comparison, Hold, date_in, state_in, unreadable};
-use crate::base::{Others, Recorded, Sides, Standing, State, trace_of};
+use crate::base::{Others, Recorded, Sides, State, trace_of};
 
 impl Comparison<'_> {
     /// Finds the new names of files that the folder had, and that the share has since deleted or replaced.
@@ -116,7 +117,7 @@ impl Comparison<'_> {
             let entry = item.copy.as_ref().map(|it| it.entry);
             let with_other_mode =
                 entry.map(|it| State::of_file(it.hash, !it.attributes.executable));
-            if sides.recorded.standing != Standing::Fetched
+            if !may_be_fetched(&sides.recorded, &self.head)
                 || with_other_mode.is_some_and(|it| Some(it) == sides.newest)
                 || sides.folder == sides.newest
                 || sides.base() != sides.newest

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# `record PROGRAM_0_6 PROGRAM_0_7` made the archive. Never change that. `play PROGRAM [--control]` carries on from it.
+# `record PROGRAM_0_6 PROGRAM_0_7` made the archive. Never change that. `play PROGRAM FOLDER [--late]` carries on from it, in
+# the fetched `copy` or in `tree`, which is a plain copy of a mirror's tree.
 set -Eeuo pipefail
 trap 'exit 2' ERR
 self=$(realpath "$0")
@@ -16,7 +17,7 @@ if [[ $1 == record || $1 == play ]]; then
     trap 'rm -rf "$top"' EXIT
 else
     program=$2
-    source "$(dirname "$self")/../../../tests/cli/upgraded_homes/stage.sh"
+    source "$(dirname "$self")/stage.sh"
     start --peers 2 --agents 2
 fi
 
@@ -28,6 +29,7 @@ record)
     ;;
 play)
     tar -xzf "$archive" -C "$top"
+    cp -a "$top/homes/peer-1/mirrors/show/newest" "$top/tree"
     step share-a-draft "${@:2}" || exit
     ;;
 fetch-the-fix)
@@ -45,12 +47,22 @@ share-the-copy)
     on peer-2 share copy --name show --wait
     ;;
 share-a-draft)
-    [[ ${3-} != --control ]] || fetch
-    echo "an old draft" >copy/cut
-    touch -d 2001-01-01 copy/cut
-    on peer-2 share copy --name show || (($? == 2))
-    cut=$(on agent-1 cat "$(on admin grant show --to agent-1 --reads 9)" cut)
-    [[ $cut == "the fix" ]] || { echo "BUG: readers get '$cut'" && exit 1; }
-    echo "right: readers get '$cut'"
+    read_cut() { on agent-1 cat "$(on admin grant show --to agent-1 --reads 9)" cut; }
+    # The group then forgets who published the fix.
+    if [[ ${4-} == --late ]]; then
+        on admin revoke --share show
+        echo later >show/notes
+        on admin share show --name show --wait
+        on admin prune show --keep 1
+        [[ $(on admin --json versions show | grep -o '"number"' | wc -l) == 1 ]]
+    fi
+    rm "$3/cut"
+    echo "an old draft" >"$3/cut"
+    touch -d 2001-01-01 "$3/cut"
+    told=$(on peer-2 share "$3" --name show 2>&1) && exit 1
+    [[ $told == *'`cut`'*--allow-revert* && $(read_cut) == "the fix" ]] || { echo "$told" && exit 1; }
+    echo "an edit" >"$3/cut"
+    on peer-2 share "$3" --name show
+    [[ $(read_cut) == "an edit" ]]
     ;;
 esac
