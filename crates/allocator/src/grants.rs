@@ -64,9 +64,8 @@ impl Allocator {
         };
         // Credit on top of a reserve would pass those bounds too.
         let cap = &self.draft.ledger.caps()[line.leaf];
-        let is_in_use = demand.near && (ask.want > 0 || cap.credit().is_some());
-        if is_in_use && amounts.credit > 0 && cap.held() == cap.window() {
-            self.advancer.keep_credit(&mut self.draft, line.leaf, amounts.credit);
+        if demand.near && cap.held() == cap.window() {
+            self.advancer.keep_credit(&mut self.draft, line.leaf, amounts.credit, ask.want > 0);
         }
 
         let verdict = if units >= ask.need {
@@ -232,7 +231,7 @@ impl Allocator {
         if is_reader && is_usable && !cap.may_have_served() && !self.is_contended(leaf) {
             let (surplus, kept_for_log) = (cap.units().free, self.kept_for_log);
             let target = policy::credit(Ask { surplus, kept_for_log, ..Ask::default() }, 0, 0);
-            self.advancer.keep_credit(&mut self.draft, leaf, target);
+            self.advancer.keep_credit(&mut self.draft, leaf, target, true);
         }
     }
 

@@ -4,11 +4,15 @@
 //! forfeited only if the leader's epoch ends, and a witness dies before a later leader has heard it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use countdown_model::refill::{Batch, Epoch, Notice};
 use countdown_model::{CapId, RunId};
 
 use crate::net::{HostId, PeerRun};
+
+/// The manual's bound on a leaf's credit.
+const MAX_CREDIT: u64 = 48;
 
 #[derive(Default)]
 pub struct Advances {
@@ -16,8 +20,8 @@ pub struct Advances {
     pub epoch: Epoch,
     /// The leaves that may have had credit in each epoch.
     leaves: BTreeSet<(CapId, Epoch)>,
-    /// The last epoch in which each leaf may have been born with credit.
-    births: BTreeMap<CapId, Epoch>,
+    /// The epochs in which each leaf may have been born with credit, and the most of that.
+    births: BTreeMap<CapId, (RangeInclusive<Epoch>, u64)>,
     /// Each with its last batch to the leader of that epoch.
     witnesses: BTreeMap<(PeerRun, Epoch), u64>,
     /// The first epoch in which each run is known to have been in the log.
@@ -39,8 +43,9 @@ impl Advances {
         self.leaves.extend(asks.map(|report| (report.cap, batch.epoch)));
     }
 
-    pub fn on_issued(&mut self, leaf: CapId) {
-        self.births.insert(leaf, self.epoch);
+    /// A leaf with a `count` of its own, which was asked for in the epoch `asked_in`, has been issued.
+    pub fn on_born(&mut self, leaf: CapId, asked_in: Epoch, count: u64) {
+        self.births.insert(leaf, (asked_in..=self.epoch, MAX_CREDIT.min(count / 2)));
     }
 
     pub fn on_notice(&mut self, notice: &Notice) {
@@ -71,14 +76,16 @@ impl Advances {
         self.witnesses.keys().map(|(process, _)| *process).rfind(|process| process.0 == host)
     }
 
-    /// In how many epochs the credit of `leaf` may have been forfeited.
+    /// The most credit of `leaf` that may have been forfeited.
     pub fn losses(&self, leaf: CapId, ended: &BTreeSet<PeerRun>) -> u64 {
         let epochs = self.leaves.range((leaf, 0)..(leaf, self.epoch)).map(|(_, epoch)| *epoch);
         let is_lost = |epoch: &Epoch| self.has_lost_a_witness(*epoch, ended);
         let asked_in = BTreeSet::from_iter(epochs.filter(is_lost));
-        let may_be_born_in = |it: &Epoch| self.births.get(&leaf) >= Some(it) && *it < self.epoch;
-        let mut others = self.witnesses.keys().map(|it| it.1).filter(|it| !asked_in.contains(it));
-        asked_in.len() as u64 + u64::from(others.any(|it| may_be_born_in(&it) && is_lost(&it)))
+        let at_birth = self.births.get(&leaf).filter(|(epochs, _)| {
+            let ended = self.witnesses.keys().map(|it| it.1).filter(|it| *it < self.epoch);
+            ended.filter(|it| epochs.contains(it) && !asked_in.contains(it)).any(|it| is_lost(&it))
+        });
+        MAX_CREDIT * asked_in.len() as u64 + at_birth.map_or(0, |(_, most)| *most)
     }
 
     /// A run that was superseded while its leader still led owes nothing.
@@ -109,7 +116,23 @@ mod tests {
         advances.on_batch((0, 1), &Batch { run: 2, ..Batch::default() });
         assert_eq!(advances.losses(LEAF, &BTreeSet::new()), 0);
         then(&mut advances);
-        advances.losses(LEAF, &[(0, 0)].into())
+        advances.losses(LEAF, &[(0, 0)].into()) / MAX_CREDIT
+    }
+
+    #[test]
+    fn a_leaf_that_never_asked_can_lose_only_half_its_count_to_a_leader_that_may_have_issued_it() {
+        let lost = |asked_in, answered_in, count| {
+            let (new, mut lost) = (CapId([2; 8]), 0);
+            losses(true, |advances| {
+                advances.epoch = answered_in;
+                advances.on_born(new, asked_in, count);
+                advances.epoch = 9;
+                lost = advances.losses(new, &[(0, 0)].into());
+            });
+            lost
+        };
+        assert_eq!([lost(5, 5, 999), lost(2, 9, 999), lost(5, 5, 21)], [48, 48, 10]);
+        assert_eq!([lost(2, 2, 999), lost(9, 9, 999)], [0, 0]);
     }
 
     #[test]

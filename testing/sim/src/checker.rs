@@ -18,8 +18,6 @@ use crate::requests::Requests;
 use crate::versions::{Names, Published};
 use crate::{Checked, Tally, ensure};
 
-/// The most of a leaf that the manual lets a fallen leader cost.
-const MAX_CREDIT: u64 = 48;
 /// The most that it lets a crashed peer cost, and the part of a count that may be lost beyond windows.
 const MAX_RESERVE: u64 = 1_024;
 const PARTS_OF_A_COUNT: u64 = 8;
@@ -128,7 +126,6 @@ impl Checker {
     pub fn on_issued(&mut self, id: CapId, cap: Cap) {
         self.tally.count("capabilities issued", 1);
         self.issued.push(id);
-        self.advances.on_issued(id);
         if self.caps.insert(id, cap).is_some() {
             self.record(Err(format!("{id} was issued twice")));
         }
@@ -364,7 +361,7 @@ impl Checker {
             (WINDOW * lines.count() as u64 + self.caps[&id].most / PARTS_OF_A_COUNT).min(own)
         });
         let losses = leaves.clone().map(|(leaf, _)| self.advances.losses(*leaf, &self.ended_runs));
-        on_lines.sum::<u64>() + MAX_CREDIT * losses.sum::<u64>()
+        on_lines.sum::<u64>() + losses.sum::<u64>()
     }
 }
 

@@ -23,6 +23,9 @@ use crate::dice::Dice;
 use crate::net::{HostId, Net};
 use crate::versions::{Lagging, Published, take};
 
+/// The leaves of a larger delegation get no credit before they read.
+const MOST_BORN_WITH_CREDIT: usize = 16;
+
 const FILE_SIZES: [usize; 4] = [1, 300, 1024, 2500];
 /// Every read ends within this, served or refused.
 const READ_LIMIT: Duration = Duration::from_secs(10);
@@ -210,6 +213,7 @@ impl Holders {
         follows: bool,
     ) -> Result<CapId, Refusal> {
         let (issue, first) = (self.issue(&[holder], reads), self.acknowledged_version());
+        let asked_in = self.checker.lock().advances.epoch;
         let id = match follows {
             true => self.command(None, self.admin.grant_following(share(), issue)).await?[0],
             false => self.command(None, self.admin.grant(share(), issue)).await?[0],
@@ -217,6 +221,7 @@ impl Holders {
         let mut checker = self.checker.lock();
         let names = checker.names_of_new(follows, first, None);
         checker.on_issued(id, Cap { holder, names, least: reads, most: reads, ..Cap::default() });
+        checker.advances.on_born(id, asked_in, reads);
         Ok(id)
     }
 
@@ -234,6 +239,7 @@ impl Holders {
         let (by, issue) = (self.client_of(parent), self.issue(to, reads));
         let (pin, first) =
             (self.cast.publishes && self.dice.one_in(3), self.acknowledged_version());
+        let asked_in = self.checker.lock().advances.epoch;
         let delegate = async {
             match pin {
                 true => by.delegate_pinned(parent, issue, pooled).await,
@@ -251,6 +257,9 @@ impl Holders {
             let cap =
                 Cap { parent, holder, pooled, names, least: reads, most: reads, ..Cap::default() };
             checker.on_issued(id, cap);
+            if !pooled && to.len() <= MOST_BORN_WITH_CREDIT {
+                checker.advances.on_born(id, asked_in, reads);
+            }
             checker.cap(id).may_be_void = is_sliced && checker.may_be_revoked_since(id, &suspects);
         }
     }
@@ -274,6 +283,7 @@ impl Holders {
     pub async fn renew(&self, old: CapId) {
         let (parent, first) = (self.doom(old).parent, self.acknowledged_version());
         parent.inspect(|&parent| self.checker.lock().cap(parent).unanswered_children += 1);
+        let asked_in = self.checker.lock().advances.epoch;
         let renew = self.issuer_of(old).renew_and_revoke_delegated(old);
         let Some(result) = answered(self.command(Some(old), renew).await) else { return };
         let mut checker = self.checker.lock();
@@ -286,6 +296,9 @@ impl Holders {
         let cap =
             Cap { parent, replaces: Some(old), holder, pooled, names, most, ..Cap::default() };
         checker.on_issued(new, Cap { doomed: is_named, is_named, ..cap });
+        if !pooled {
+            checker.advances.on_born(new, asked_in, most);
+        }
     }
 
     pub async fn revoke(&self, id: CapId) {

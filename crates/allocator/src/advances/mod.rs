@@ -22,7 +22,7 @@ use crate::draft::Draft;
 
 use seals::{Keys, book_claims};
 
-/// Credit outlasts this many ticks without a report on its leaf. See journal/credit-at-birth.md.
+/// Credit outlasts this many ticks without a request for its leaf. See journal/credit-at-birth.md.
 const IDLE_TICKS: u8 = 8;
 
 /// A share's first run is enrolled after this many requests for units, less one for each tick. Until
@@ -256,16 +256,21 @@ impl Advancer {
     }
 
     /// Raises the leaf's credit to `target`, unless an earlier leader's is still there or no run could
-    /// take any.
-    pub fn keep_credit(&mut self, draft: &mut Draft, slot: Slot, target: u64) {
+    /// take any. Only credit that `is_wanted` begins or lasts longer, so units that come back renew none.
+    pub fn keep_credit(&mut self, draft: &mut Draft, slot: Slot, target: u64, is_wanted: bool) {
         let before = draft.ledger.own_credit(slot);
-        let may_begin =
-            || draft.ledger.caps()[slot].credit().is_none() && Self::has_enrolled(draft, slot);
+        let may_begin = || {
+            is_wanted
+                && draft.ledger.caps()[slot].credit().is_none()
+                && Self::has_enrolled(draft, slot)
+        };
         if target == 0 || (before.is_none() && !may_begin()) {
             return;
         }
         let leaf = self.leaves.entry(slot).or_default();
-        leaf.idle = 0;
+        if is_wanted {
+            leaf.idle = 0;
+        }
         let units = target.saturating_sub(before.unwrap_or(0)).min(WINDOW);
         if units > 0 {
             draft.log(&Step::AddCredit { leaf: slot, units: units as u8 });

@@ -16,7 +16,7 @@ use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Refusal, RunId, Scop
 
 const OWNER: DeviceId = DeviceId([255; 32]);
 /// How often a leader looks for idle credit.
-const IDLE: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_secs(1);
 /// Two further peers, which have no budget. A leaf can be made to hop between them.
 const ELSEWHERE: [u8; 2] = [200, 201];
 
@@ -27,6 +27,8 @@ pub struct Grantor {
     /// When [`Self::pass_time`] next has work.
     pub next_tick: Time,
     leader: Allocator,
+    /// Its leaders take every share for a busy one.
+    is_eager: bool,
     /// Entries that have yet to commit.
     log: VecDeque<Steps>,
     position: u64,
@@ -41,8 +43,9 @@ impl Grantor {
         ledger.begin_epoch(1);
         let (leader, log, notices) =
             (Allocator::new(ledger.clone(), [9; 32]).eager(), VecDeque::new(), Vec::new());
+        let (next_tick, is_eager, position, elsewhere) = (TICK, true, 1, [0; 2]);
         let mut grantor =
-            Self { ledger, next_tick: IDLE, leader, log, position: 1, elsewhere: [0; 2], notices };
+            Self { ledger, next_tick, leader, is_eager, log, position, elsewhere, notices };
         let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
         grantor.by_owner(Command::Publish { share: name("reel"), version });
         grantor.elsewhere = ELSEWHERE.map(|index| grantor.add_peer(index));
@@ -169,7 +172,7 @@ impl Grantor {
 
     pub fn pass_time(&mut self, now: Time) {
         if now >= self.next_tick {
-            self.next_tick = now + IDLE;
+            self.next_tick = now + TICK;
             self.leader.release_idle(&mut self.notices);
         }
     }
@@ -200,7 +203,14 @@ impl Grantor {
         self.position += 1;
         self.log.clear();
         self.ledger.begin_epoch(self.position);
-        self.leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]).eager();
+        let leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]);
+        self.leader = if self.is_eager { leader.eager() } else { leader };
+    }
+
+    /// From now on a share has credit only while it is busy, as in the product.
+    pub fn end_eagerness(&mut self) {
+        self.is_eager = false;
+        self.elect();
     }
 
     /// The replica carries on from its own snapshot, which must pass its check. Once everything is

@@ -22,6 +22,15 @@ enum Checks {
     Declined,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Leaders {
+    Sound,
+    /// They commit late and fall.
+    Fall,
+    /// They also keep no credit until the share is busy.
+    FallAndWait,
+}
+
 struct History {
     cluster: Cluster,
     dice: Xoshiro256PlusPlus,
@@ -36,15 +45,23 @@ struct History {
 
 #[test]
 fn no_history_breaks_a_promise_or_strands_a_unit() {
-    play_all(false, Checks::Unused);
+    play_all(Leaders::Sound, Checks::Unused);
 }
 
 #[test]
 fn nor_does_one_whose_leaders_lag_and_fall() {
-    let claims = play_all(true, Checks::Unused);
+    let claims = play_all(Leaders::Fall, Checks::Unused);
     let with_claims = claims.iter().filter(|(claims, _)| *claims > 0).count();
     println!("{with_claims} of {} histories have claims", claims.len());
     assert!(with_claims >= claims.len() / 4);
+}
+
+#[test]
+fn nor_does_one_whose_share_turns_busy_and_quiet() {
+    let claims = play_all(Leaders::FallAndWait, Checks::Unused);
+    let with_claims = claims.iter().filter(|(claims, _)| *claims > 0).count();
+    println!("{with_claims} of {} histories have claims", claims.len());
+    assert!(with_claims >= claims.len() / 50);
 }
 
 #[test]
@@ -58,24 +75,28 @@ fn nor_does_one_whose_reserves_only_the_log_renews() {
 }
 
 fn play_with_reserves(checks: Checks) {
-    let histories = play_all(true, checks);
+    let histories = play_all(Leaders::Fall, checks);
     let with_checks = histories.iter().filter(|(_, checks)| *checks > 0).count();
     println!("{with_checks} of {} histories have checks", histories.len());
     assert!(with_checks >= histories.len() / 4);
 }
 
 /// Returns how many advances each history showed to a later leader, and its checks before it healed.
-fn play_all(leaders_fall: bool, checks: Checks) -> Vec<(usize, usize)> {
+fn play_all(leaders: Leaders, checks: Checks) -> Vec<(usize, usize)> {
     let seeds = std::env::var("COUNTDOWN_HISTORIES").map_or(SEEDS, |seeds| seeds.parse().unwrap());
     // Their larger counts take three times as long to drain.
     let seeds = if checks == Checks::Unused { seeds } else { seeds / 3 };
-    let play = |seed| catch_unwind(|| History::play(seed, leaders_fall, checks));
+    let play = |seed| catch_unwind(|| History::play(seed, leaders, checks));
     (0..seeds).map(|seed| play(seed).unwrap_or_else(|_| panic!("seed {seed}"))).collect()
 }
 
 impl History {
-    fn play(seed: u64, leaders_fall: bool, checks: Checks) -> (usize, usize) {
+    fn play(seed: u64, leaders: Leaders, checks: Checks) -> (usize, usize) {
+        let leaders_fall = leaders != Leaders::Sound;
         let mut history = Self::new(seed, leaders_fall, checks != Checks::Unused);
+        if leaders == Leaders::FallAndWait {
+            history.cluster.grantor.end_eagerness();
+        }
         history.cluster.declines = checks == Checks::Declined;
         for _ in 0..history.pick(&[100, 300, 600]) {
             history.step();
@@ -197,11 +218,10 @@ impl History {
     fn idle(&mut self) {
         self.cluster.pass(11_000 * MS);
         assert_eq!(self.cluster.grantor.ledger.totals().lines, 0, "a line is left open");
+        assert_eq!(self.cluster.grantor.ledger.totals().outstanding, 0, "credit is left");
         // A peer asks for word of the last commit only when it is about to forget the line.
         self.cluster.pass(10_000 * MS);
         assert!(self.cluster.runs.iter().all(|run| run.budget.is_settled()));
-        // It then falls silent, which ends its enrolment and the credit.
-        self.cluster.pass(3_000 * MS);
         assert_eq!(self.cluster.grantor.ledger.totals().outstanding, 0, "credit is left");
     }
 

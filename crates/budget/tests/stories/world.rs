@@ -34,6 +34,8 @@ pub struct World {
     /// When each uncommitted entry went into the log.
     commits: VecDeque<Time>,
     next_offer: Time,
+    /// When a read last began or ended.
+    last_read: Time,
 }
 
 pub struct Peer {
@@ -73,9 +75,19 @@ impl World {
         let peers = (0..peers).map(|index| Peer::new(budget(grantor.add_peer(index)))).collect();
         let leaf = grantor.grant(count);
         let (now, one_way, commit_time) = (Time::ZERO, round_trip / 2, Some(Duration::ZERO));
-        let (results, commits, next_offer) = Default::default();
-        let mut world =
-            Self { now, leaf, peers, results, commit_time, grantor, one_way, commits, next_offer };
+        let (results, commits, next_offer, last_read) = Default::default();
+        let mut world = Self {
+            now,
+            leaf,
+            peers,
+            results,
+            commit_time,
+            grantor,
+            one_way,
+            commits,
+            next_offer,
+            last_read,
+        };
         world.pass(3 * round_trip);
         world
     }
@@ -115,6 +127,7 @@ impl World {
 
     pub fn read(&mut self, peer: usize) {
         let now = self.now;
+        self.last_read = now;
         if let Some(taken) = self.peers[peer].budget.take(now, self.leaf, || now) {
             self.finish(peer, now, taken);
         }
@@ -180,13 +193,15 @@ impl World {
             (0..self.peers.len()).for_each(|peer| self.step(peer));
             self.now = (self.now + TICK).min(end);
         }
+        let may_have_credit = self.now < self.last_read + QUIET || !self.commits.is_empty();
+        assert!(may_have_credit || self.credit() == 0, "an idle leaf has credit");
     }
 
     pub fn served(&self) -> usize {
         self.results.iter().filter(|result| result.is_ok()).count()
     }
 
-    /// The present leader's credit counts as free here. See [`Self::credit`].
+    /// The present leader's credit counts as free here. [`Self::pass`] checks that it ends.
     pub fn units(&self) -> Units {
         let (units, credit) = (self.grantor.units(self.leaf.cap), self.credit());
         Units { free: units.free + credit, outstanding: units.outstanding - credit, ..units }
@@ -249,6 +264,7 @@ impl World {
     }
 
     fn finish(&mut self, peer: usize, since: Time, taken: Taken) {
+        self.last_read = self.now;
         let spent = taken.map(|unit| self.peers[peer].budget.spend(self.now, unit));
         self.results.push(spent.map(|()| self.now - since));
     }

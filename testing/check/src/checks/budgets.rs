@@ -5,14 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use countdown_model::limits::WINDOW;
 
 use super::{Finding, Run, WholeLeaf};
-use crate::plan::{CapIndex, DeviceIndex};
+use crate::plan::CapIndex;
 use crate::summary::{BeforeCrash, Count, DarkReads, Miss, Wait};
 
 /// The manual's bounds on a reserve. The product's own constants would follow a mistake.
 const MAX_RESERVE: u64 = 1_024;
 const PARTS_OF_A_COUNT: u64 = 8;
-/// And on the credit of a leader.
-const CREDIT: u64 = 48;
 
 /// What became of one capability's supply, which it shares with its pooled descendants.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +67,9 @@ impl Run<'_> {
             }
         }
         self.excuse_forfeits();
+        for (cap, lost) in self.credit_at_risk() {
+            self.accounts.entry(cap).and_modify(|account| account.excused += lost);
+        }
         // A refusal as exhausted was a miss, as far as units that nothing explains were left.
         for leaf in &self.leaves {
             let mut unexplained = self.tightest(leaf).1.unexplained();
@@ -87,13 +88,7 @@ impl Run<'_> {
 
     /// A crash may always cost a leaf a window. Else it costs one of its last seconds at that peer, and
     /// at most an eighth of what each count had left. The leaves of a pool share that eighth.
-    /// With a change of leader, it may also cost a leaf that never asked that peer its credit.
     fn excuse_forfeits(&mut self) {
-        let terms = BTreeSet::from_iter(self.totals.offices.iter().map(|office| office.term));
-        let devices = 0..self.plan.devices.len() as DeviceIndex;
-        let all_crashes =
-            devices.flat_map(|it| self.world.on(it)).filter(|it| it.1.kind.forfeits());
-        let with_a_leader = all_crashes.count().min(terms.len().saturating_sub(1));
         // By account and crash: the leaves, their own bounds, and what they had been served.
         let mut sums = BTreeMap::<(CapIndex, u64), [u64; 3]>::new();
         let eighth = |cap: CapIndex, served| {
@@ -105,10 +100,6 @@ impl Run<'_> {
                 let whole = crashes.entry(*crash).or_default();
                 whole.busiest_second += part.busiest_second;
                 whole.served += part.served;
-            }
-            let credit = CREDIT * with_a_leader.saturating_sub(crashes.len()) as u64;
-            for cap in self.plan.accounts(leaf.planned) {
-                self.accounts.entry(cap).and_modify(|account| account.excused += credit);
             }
             for (crash, BeforeCrash { busiest_second, served }) in crashes {
                 let eighths = self.plan.accounts(leaf.planned).map(|cap| eighth(cap, served));

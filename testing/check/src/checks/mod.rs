@@ -1,6 +1,7 @@
 //! Merges summaries, and decides every check from them.
 
 mod budgets;
+mod credit;
 mod revocations;
 mod service;
 mod versions;

@@ -42,6 +42,10 @@ impl<'a> Reducer<'a> {
         {
             reads.iter().for_each(|read| self.note_next_faults(&mut leaf, read));
             leaf.before_crashes = self.before_crashes(reads);
+            if self.world.faults.iter().any(|fault| fault.kind.forfeits()) {
+                let times = reads.iter().flat_map(|read| [read.sent, read.ended]);
+                leaf.read_in = times.map(|at| at / SECOND).collect();
+            }
         }
         leaf
     }

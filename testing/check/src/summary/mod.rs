@@ -79,6 +79,8 @@ pub(crate) struct Leaf {
     pub struck_by: BTreeSet<u64>,
     /// For each crash among those.
     pub before_crashes: BTreeMap<u64, BeforeCrash>,
+    /// The seconds in which a read began or ended. Kept likewise, and only if a peer crashed.
+    pub read_in: BTreeSet<u64>,
     /// `None` if it had no entitled read, else whether any was missed.
     pub missed: Option<bool>,
     /// One of its reads is among [`Count::StuckReads`].

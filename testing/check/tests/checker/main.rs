@@ -1,6 +1,7 @@
 //! Plants one wrong at a time in a flawless record. Exactly the checks that it breaks must fail, on
 //! one machine and on several; and the nearest thing that is allowed must pass.
 
+mod credit;
 mod perfect;
 mod reports;
 mod stalls;
