@@ -4,6 +4,7 @@
 //! file    = magic:8 version:4 checksum:8 ...
 //! segment = file frame* zeros
 //! frame   = salt:8 sequence:8 length:4 previous:8 checksum:8 record*
+//! preview = two halves, each of which may start with a frame
 //! ```
 //!
 //! A frame is one write and one sync, and the next is not begun until that sync returns. So only
@@ -30,11 +31,20 @@ pub(crate) const SEGMENT_VERSION: u32 = 2;
 pub(crate) const SEGMENT_PREFIX: &str = "log-";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
 pub(crate) const DAMAGED_PREFIX: &str = "damaged-";
+const PREVIEW_PREFIX: &str = "preview-";
 pub(crate) const SPARE: &str = "spare";
 
 /// Whether a file of this name can hold any of a store's contents.
 pub fn is_log_or_snapshot(name: &str) -> bool {
-    segment_number(name).is_some() || name.starts_with(SNAPSHOT_PREFIX)
+    segment_number(name).is_some() || name.starts_with(SNAPSHOT_PREFIX) || is_preview(name)
+}
+
+pub(crate) fn preview_name(track: usize) -> String {
+    format!("{PREVIEW_PREFIX}{track}")
+}
+
+pub(crate) fn is_preview(name: &str) -> bool {
+    name.strip_prefix(PREVIEW_PREFIX).is_some_and(|track| track.parse::<u8>().is_ok())
 }
 
 /// A small value kept beside the entries. The store gives none of them a meaning.

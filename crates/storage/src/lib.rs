@@ -32,11 +32,13 @@ mod disk;
 mod entries;
 mod file_disk;
 mod format;
+mod previews;
 mod recovery;
 #[cfg(feature = "test-doubles")]
 mod sim_disk;
 mod snapshot;
 mod store;
+mod witness;
 mod writer;
 
 pub use disk::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};

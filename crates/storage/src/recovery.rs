@@ -10,7 +10,7 @@ use crate::entries::{Entries, Place};
 use crate::format::{self, DAMAGED_PREFIX, FILE_HEADER, FRAME_HEADER, Frame, Mark, Record};
 use crate::format::{SEGMENT_MAGIC, SNAPSHOT_PREFIX};
 use crate::writer::{History, Writer, cut_zeros};
-use crate::{Disk, DiskFile, Snapshot};
+use crate::{Disk, DiskFile, Snapshot, previews};
 
 /// What [`Store::open`](crate::Store::open) found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +60,12 @@ pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
         disk.sync_folder()?;
     }
     disk.set_witness(current.then(|| replay.history.mark.to_bytes()))?;
+    // The witness is ahead of the log until this is written, but the preview proves it meanwhile.
+    if let Some(((file, start, last), preview)) = replay.tail.as_ref().zip(replay.preview.as_ref())
+    {
+        file.write_at(start + last.len() as u64, preview)?;
+        file.sync()?;
+    }
     match condition {
         Condition::Damaged(_) => set_aside(&*disk)?,
         _ => remove_strays(&*disk, &replay.history)?,
@@ -110,7 +116,10 @@ struct Replay {
     history: History,
     entries: Entries,
     snapshot: Option<Snapshot>,
-    before_last: Option<Mark>,
+    /// The marks at which the witness may be, if this folder has all that was acknowledged.
+    ends: Vec<Mark>,
+    /// The preview that follows the last frame, and has been replayed as the next.
+    preview: Option<Vec<u8>>,
     /// The newest segment, and the offset and bytes of its last whole frame.
     tail: Option<(Arc<dyn DiskFile>, u64, Vec<u8>)>,
     /// Earlier segments that still have zeros, as after a crash, and where their frames end.
@@ -130,6 +139,7 @@ impl Replay {
         for &number in numbers {
             replay.segment(&**disk, number)?;
         }
+        replay.previews(previews::read_all(&**disk, &names)?)?;
         let oldest = replay.history.oldest;
         if let Some(first) = numbers.first().filter(|&&first| first > oldest) {
             return Err(damage(format!("{} is missing", format::segment_name(first - 1))));
@@ -165,7 +175,8 @@ impl Replay {
             }
             (start, offset) = (offset, offset + FRAME_HEADER + frame.records.len());
             self.records(&file, offset as u64, frame.records)?;
-            (self.before_last, self.history.mark) = (Some(frame.previous), frame.mark);
+            // A crash between a sync and the witness leaves the log ahead by one frame.
+            (self.ends, self.history.mark) = (vec![frame.previous, frame.mark], frame.mark);
             self.entries.evict(disk.sizes().cache);
         }
         let beyond = bytes.get(offset + 1..).unwrap_or_default();
@@ -178,6 +189,21 @@ impl Replay {
             && earlier.size()? > end
         {
             self.uncut.push((earlier, end));
+        }
+        Ok(())
+    }
+
+    /// Replays the longest of the previews that follow the last frame. It has all that the others have,
+    /// and the last frame has all that its own previews have.
+    fn previews(&mut self, found: Vec<Vec<u8>>) -> io::Result<()> {
+        let Some((file, start, last)) = self.tail.clone() else { return Ok(()) };
+        let whole = found.iter().filter_map(|bytes| Some((Frame::parse(bytes)?, bytes)));
+        let recent = Vec::from_iter(whole.filter(|(it, _)| self.ends.contains(&it.previous)));
+        self.ends.extend(recent.iter().map(|(frame, _)| frame.mark));
+        let next = recent.into_iter().filter(|(frame, _)| frame.previous == self.history.mark);
+        if let Some((frame, bytes)) = next.max_by_key(|(_, bytes)| bytes.len()) {
+            self.records(&file, start + (last.len() + bytes.len()) as u64, frame.records)?;
+            (self.history.mark, self.preview) = (frame.mark, Some(bytes.clone()));
         }
         Ok(())
     }
@@ -209,9 +235,7 @@ impl Replay {
         if nothing && self.entries.range().is_empty() {
             return Condition::Empty;
         }
-        // A crash between a sync and the witness leaves the log ahead by one unacknowledged frame.
-        let ends = [Some(self.history.mark), self.before_last];
-        if ends.into_iter().flatten().any(|mark| Some(mark.to_bytes()) == witness) {
+        if self.ends.iter().any(|mark| Some(mark.to_bytes()) == witness) {
             Condition::Current
         } else {
             Condition::Unproven
@@ -226,20 +250,23 @@ fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     for name in names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX)) {
         disk.remove(name)?;
     }
-    let ours = |name: &&String| format::segment_number(name).is_some() || is_snapshot(name);
+    let ours = |name: &&String| {
+        format::segment_number(name).is_some() || is_snapshot(name) || format::is_preview(name)
+    };
     for name in names.iter().filter(ours) {
         disk.rename(name, &format!("{DAMAGED_PREFIX}{name}"))?;
     }
     disk.sync_folder()
 }
 
-/// Removes retired segments and snapshots that were replaced or never installed.
+/// Removes previews, retired segments, and snapshots that were replaced or never installed.
 fn remove_strays(disk: &dyn Disk, history: &History) -> io::Result<()> {
     let first = history.segments.front().map_or(0, |(number, _)| *number);
     let installed = history.snapshot.as_ref().map(|(name, _)| name);
     for name in disk.list()? {
         let retired = format::segment_number(&name).is_some_and(|number| number < first);
-        if retired || (is_snapshot(&name) && Some(&name) != installed) {
+        if retired || format::is_preview(&name) || (is_snapshot(&name) && Some(&name) != installed)
+        {
             disk.remove(&name)?;
         }
     }

@@ -15,7 +15,7 @@ use tokio::task::block_in_place;
 use crate::format;
 use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
 
-const SIZES: Sizes = Sizes { segment: 4096, cache: 1024, burst: 512 };
+const SIZES: Sizes = Sizes { segment: 4096, cache: 1024, burst: 512, preview: 0 };
 
 /// A power cut keeps or loses each sector of an unsynced write. Small, so that most writes can tear.
 const SECTOR: usize = 32;
@@ -42,7 +42,8 @@ struct Drive {
     witness: Option<[u8; 16]>,
     /// The seed, which names the machine, and how often that has booted.
     boot: (u64, u64),
-    lanes: [VecDeque<Job>; 3],
+    lanes: [VecDeque<Job>; Lane::ALL.len()],
+    sizes: Sizes,
     /// The shortest and the longest wait of a job.
     latency: (Duration, Duration),
     full: bool,
@@ -76,6 +77,7 @@ impl SimDrive {
             witness: None,
             boot: (seed, 0),
             lanes: Default::default(),
+            sizes: SIZES,
             latency: (Duration::ZERO, Duration::from_millis(1)),
             full: false,
         })))
@@ -90,6 +92,9 @@ impl SimDrive {
     pub fn crash(&self) {
         for lane in Lane::ALL {
             let mut drive = self.0.lock();
+            if Lane::PREVIEWS.contains(&lane) && drive.lanes[lane as usize].is_empty() {
+                continue;
+            }
             drive.fuse = Some(drive.random.random_range(0..12));
             let job = drive.lanes[lane as usize].pop_front();
             drop(drive);
@@ -158,6 +163,12 @@ impl SimDrive {
     /// While the drive is full, every write fails: after some part of it, or at its sync.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// From now on it takes several syncs at once. A frame of the log is then two jobs, as others can
+    /// come between them.
+    pub fn overlap_syncs(&self) {
+        self.0.lock().sizes.preview = SIZES.segment as usize / 2;
     }
 
     /// Each job waits up to this long. The default is a millisecond.
@@ -248,6 +259,9 @@ impl Disk for Mount {
         }
     }
 
+    /// A job has waited already.
+    fn pause(&self, _: Duration) {}
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.call()?.names.keys().cloned().collect())
     }
@@ -309,7 +323,7 @@ impl Disk for Mount {
     }
 
     fn sizes(&self) -> Sizes {
-        SIZES
+        self.drive.0.lock().sizes
     }
 
     fn release(&self) {

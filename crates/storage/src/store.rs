@@ -1,6 +1,8 @@
 //! The store: what callers see at once, and the queue of what is not yet durable.
 
-use std::collections::BTreeMap;
+mod flushing;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::mem;
 use std::ops::Range;
@@ -13,8 +15,10 @@ use tokio::sync::{SetOnce, oneshot};
 use crate::disk::{closed, on_lane};
 use crate::entries::{Entries, Location};
 use crate::format::Record;
+use crate::previews::Previews;
 use crate::recovery::{Recovered, recover};
 use crate::snapshot::Sink;
+use crate::witness::Witness;
 use crate::writer::{Change, Writer};
 use crate::{Condition, Disk, Incoming, Lane, Register, Snapshot, WitnessPlace};
 
@@ -37,16 +41,24 @@ struct Shared {
     state: Mutex<State>,
     /// Locked only on the log's lane.
     writer: Mutex<Writer>,
+    witness: Arc<Witness>,
+    /// Held while calls are acknowledged, which keeps them and the witness in order.
+    acknowledging: Mutex<()>,
     write_failure: SetOnce<io::Error>,
 }
 
 type Flushed = Box<dyn FnOnce(io::Result<()>) + Send>;
 
+#[derive(Default)]
 struct State {
     entries: Entries,
     registers: BTreeMap<Register, Vec<u8>>,
     snapshot: Option<Snapshot>,
     queue: Queue,
+    /// The calls that are not acknowledged, and how many were before them.
+    waiting: VecDeque<Flushed>,
+    acknowledged: u64,
+    previews: Option<Previews>,
     /// Whether a job that will take the queue is waiting on the log's lane.
     scheduled: bool,
     failure: Option<io::Error>,
@@ -56,7 +68,8 @@ struct State {
 struct Queue {
     changes: Vec<Change>,
     bytes: usize,
-    waiting: Vec<Flushed>,
+    /// Some call waits for the log itself, so no preview may stand in for it.
+    is_for_log: bool,
     hints: BTreeMap<Register, Vec<u8>>,
 }
 
@@ -69,10 +82,15 @@ impl Store {
         let owned = disk.clone();
         let Recovered { condition, entries, registers, snapshot, writer } =
             on_lane(&*disk, Lane::Long, move || recover(owned)).await?;
-        let queue = Queue::default();
-        let state = State { entries, registers, snapshot, queue, scheduled: false, failure: None };
-        let (state, writer) = (state.into(), writer.into());
-        let shared = Shared { disk, state, writer, write_failure: SetOnce::new() };
+        let state = State { entries, registers, snapshot, ..State::default() };
+        let shared = Shared {
+            disk,
+            state: state.into(),
+            witness: writer.witness.clone(),
+            writer: writer.into(),
+            acknowledging: Mutex::default(),
+            write_failure: SetOnce::new(),
+        };
         Ok((Self(Arc::new(shared)), condition))
     }
 
@@ -247,7 +265,9 @@ impl Store {
     pub async fn close(&self) -> io::Result<()> {
         let flushed = self.flush_hints().await;
         self.0.state.lock().failure.get_or_insert_with(closed);
-        for lane in Lane::ALL {
+        let has_previews = self.0.state.lock().previews.is_some();
+        for lane in Lane::ALL.into_iter().filter(|it| has_previews || !Lane::PREVIEWS.contains(it))
+        {
             // This fails only if the disk is released already.
             let _ = on_lane(&*self.0.disk, lane, || Ok(())).await;
         }
@@ -260,7 +280,7 @@ impl Store {
         let this = self.clone();
         on_lane(&*self.0.disk, Lane::Log, move || {
             this.check()?;
-            this.0.writer.lock().set_witnessing(witnessing)
+            this.0.witness.keep(witnessing)
         })
         .await
     }
@@ -269,6 +289,7 @@ impl Store {
         let (sender, receiver) = oneshot::channel();
         self.submit(Box::new(move |result| drop(sender.send(result))), |state| {
             change(state);
+            state.queue.is_for_log = true;
             Ok(())
         });
         receiver.await.map_err(|_| closed())?
@@ -283,48 +304,13 @@ impl Store {
             drop(state);
             return flushed(Err(error));
         }
-        state.queue.waiting.push(flushed);
-        if !mem::replace(&mut state.scheduled, true) {
-            drop(state);
-            let this = self.clone();
-            self.0.disk.run(Lane::Log, Box::new(move || this.write_queue()));
+        state.waiting.push_back(flushed);
+        let is_scheduled = mem::replace(&mut state.scheduled, true);
+        drop(state);
+        if !is_scheduled {
+            self.on(Lane::Log, Self::write_queue);
         }
-    }
-
-    fn write_queue(&self) {
-        let (changes, waiting) = {
-            let mut state = self.0.state.lock();
-            state.scheduled = false;
-            let queue = &mut state.queue;
-            if !queue.changes.is_empty() {
-                queue.take_hints();
-            }
-            queue.bytes = 0;
-            (mem::take(&mut queue.changes), mem::take(&mut queue.waiting))
-        };
-        let result = self.check().and_then(|()| self.write(changes));
-        for flushed in waiting {
-            flushed(result.as_ref().copied().map_err(copy));
-        }
-    }
-
-    fn write(&self, changes: Vec<Change>) -> io::Result<()> {
-        if changes.is_empty() {
-            return Ok(());
-        }
-        let written = self.0.writer.lock().write(changes);
-        let mut state = self.0.state.lock();
-        let written = written.map_err(|error| {
-            let text = format!("cannot write the grantor's log: {error}");
-            let failure = state.failure.insert(io::Error::new(error.kind(), text));
-            self.0.write_failure.set(copy(failure)).ok();
-            copy(failure)
-        })?;
-        for (index, serial, place) in written {
-            state.entries.written(index, serial, place);
-        }
-        state.entries.evict(self.0.disk.sizes().cache);
-        Ok(())
+        self.offer_preview();
     }
 }
 

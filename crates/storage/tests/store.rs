@@ -256,11 +256,18 @@ impl Model {
     }
 
     /// Makes one change to both, without waiting for it to be durable.
-    async fn change(&mut self, store: &Store, step: u64, random: &mut Xoshiro256PlusPlus) {
+    async fn change(
+        &mut self,
+        store: &Store,
+        step: u64,
+        is_mostly_entries: bool,
+        random: &mut Xoshiro256PlusPlus,
+    ) {
         let range = store.range();
         let somewhere = random.random_range(range.start..=range.end + 1);
-        let bytes = vec![step as u8; random.random_range(0..700)];
-        match random.random_range(0..12) {
+        let bytes =
+            vec![step as u8; random.random_range(0..if is_mostly_entries { 200 } else { 700 })];
+        match random.random_range(0..if is_mostly_entries { 100 } else { 12 }) {
             0 => {
                 store.truncate(somewhere);
                 self.entries.retain(|&index, _| index < somewhere);
@@ -295,23 +302,42 @@ async fn begin(call: impl Future) {
 
 #[tokio::test(start_paused = true)]
 async fn any_crash_leaves_a_prefix_of_the_changes_that_has_all_acknowledged_ones() {
+    crash_at_random(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_any_crash_of_a_disk_whose_syncs_overlap() {
+    let from_previews = crash_at_random(true).await;
+    assert!(from_previews > 100, "only {from_previews} histories needed a preview");
+}
+
+/// Returns how many crashes left acknowledged changes in a preview alone.
+async fn crash_at_random(overlaps: bool) -> usize {
+    let mut from_previews = 0;
     for seed in 0..300 {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let drive = SimDrive::new(seed);
+        if overlaps {
+            drive.overlap_syncs();
+            drive.set_latency(Duration::from_millis(4));
+        }
         let (mut store, _) = open(&drive).await;
         let mut step = 0;
         for _ in 0..20 {
+            store.allow_previews();
             store.caught_up().await.unwrap();
             let mut states = vec![Model::of(&store).await];
             let acknowledged = Arc::new(AtomicUsize::new(0));
             for count in 1..random.random_range(1..30) {
                 step += 1;
                 let mut model = states[count - 1].clone();
-                model.change(&store, step, &mut random).await;
+                model.change(&store, step, overlaps, &mut random).await;
                 states.push(model);
                 let acknowledged = acknowledged.clone();
                 store.append([], move |result| {
-                    result.into_iter().for_each(|()| acknowledged.store(count, Ordering::SeqCst));
+                    result.into_iter().for_each(|()| {
+                        assert_eq!(acknowledged.swap(count, Ordering::SeqCst), count - 1)
+                    });
                 });
                 if random.random() {
                     tokio::time::sleep(Duration::from_millis(1)).await;
@@ -320,6 +346,17 @@ async fn any_crash_leaves_a_prefix_of_the_changes_that_has_all_acknowledged_ones
             let reboot = random.random();
             let crash = || if reboot { drive.power_loss() } else { drive.crash() };
             crash();
+            let possible = &states[acknowledged.load(Ordering::SeqCst)..];
+            if overlaps {
+                let (copy, mut image) = (SimDrive::new(seed + 1), drive.image());
+                image.0.retain(|name, _| !name.starts_with("preview-"));
+                copy.restore(image);
+                copy.mount().set_witness(drive.mount().witness().unwrap()).unwrap();
+                let (without, condition) = open(&copy).await;
+                let has_lost = !possible.contains(&Model::of(&without).await);
+                assert!(!has_lost || condition != Condition::Current, "seed {seed}");
+                from_previews += usize::from(has_lost);
+            }
             if random.random() {
                 begin(Store::open(drive.mount())).await;
                 crash();
@@ -327,13 +364,13 @@ async fn any_crash_leaves_a_prefix_of_the_changes_that_has_all_acknowledged_ones
             let condition;
             (store, condition) = open(&drive).await;
             let found = Model::of(&store).await;
-            let possible = &states[acknowledged.load(Ordering::SeqCst)..];
             assert!(possible.contains(&found), "seed {seed}: {condition:?}");
             let expected = if reboot { Condition::Unproven } else { Condition::Current };
             let empty = condition == Condition::Empty && found == Model::default();
             assert!(condition == expected || empty, "seed {seed}: {condition:?}");
         }
     }
+    from_previews
 }
 
 /// Entries of 5,000 bytes make each segment outgrow its zeros.

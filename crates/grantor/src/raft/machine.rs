@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use countdown_host::stalls::Stopwatch;
+use countdown_ledger::Format;
 use countdown_model::Position;
 use countdown_model::group::Roster;
 use futures::{Stream, TryStreamExt};
@@ -25,6 +26,8 @@ use crate::stats::Counters;
 
 /// What an entry takes in the log beyond its contents, roughly.
 const ENTRY_BYTES: usize = 64;
+/// Until this format is in force, a grantor may go back to a program that reads no previews.
+const FORMAT_OF_PREVIEWS: Format = 9;
 
 /// This replica's copy of the state, and all that applying an entry touches.
 pub struct Core {
@@ -150,6 +153,9 @@ impl RaftStateMachine<Types> for Machine {
             if let Some(responder) = responder {
                 responder.send(());
             }
+        }
+        if self.core.applied().format >= FORMAT_OF_PREVIEWS {
+            self.log.store.allow_previews();
         }
         Ok(())
     }
