@@ -3,12 +3,13 @@
 //! A seccomp filter makes the kernel hold each `fsync` and `fdatasync` until the lab lets it go on.
 //! A filter belongs to a thread and its descendants, so each disk has a thread that starts children.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::mem::{offset_of, zeroed};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -32,20 +33,11 @@ impl SlowDisk {
             let _ = installed.send(intercept_syncs());
             queue.into_iter().for_each(|job| job());
         })?;
-        let listener = Arc::new(outcome.recv().map_err(io::Error::other)??);
+        let listener = outcome.recv().map_err(io::Error::other)??;
         let delays = Arc::<Mutex<Vec<Duration>>>::default();
         let in_force = delays.clone();
-        thread::Builder::new().spawn(move || {
-            while let Some(call) = next_call(&listener) {
-                let delay = in_force.lock().iter().copied().max().unwrap_or_default();
-                let listener = listener.clone();
-                // The log and a snapshot are written at the same time.
-                thread::spawn(move || {
-                    thread::sleep(delay);
-                    release(&listener, call);
-                });
-            }
-        })?;
+        let delay = move || in_force.lock().iter().copied().max().unwrap_or_default();
+        thread::Builder::new().spawn(move || hold_calls(&listener, delay))?;
         Ok(Self { jobs, delays })
     }
 
@@ -104,25 +96,35 @@ fn intercept_syncs() -> io::Result<OwnedFd> {
     }
 }
 
-/// Waits for a call and returns its id, or `None` once no thread has the filter.
+/// Holds each call for `delay`, until no thread has the filter. A thread for each call would map and
+/// unmap a stack, which interrupts every core that the lab's readers run on.
+fn hold_calls(listener: &OwnedFd, delay: impl Fn() -> Duration) {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    let mut held = BTreeSet::<(Instant, u64)>::new();
+    loop {
+        let wait = held.first().map(|(due, _)| due.saturating_duration_since(Instant::now()));
+        let mut ready = [PollFd::new(listener, PollFlags::IN)];
+        let _ = poll(&mut ready, wait.and_then(|it| Timespec::try_from(it).ok()).as_ref());
+        if ready[0].revents().contains(PollFlags::HUP) {
+            return;
+        }
+        if ready[0].revents().contains(PollFlags::IN) {
+            held.extend(next_call(listener).map(|call| (Instant::now() + delay(), call)));
+        }
+        let due = held.extract_if(..=(Instant::now(), u64::MAX), |_| true);
+        due.for_each(|(_, call)| release(listener, call));
+    }
+}
+
+/// The id of the call that waits, unless its caller has been stopped or killed meanwhile.
 #[expect(unsafe_code, reason = "as above")]
 fn next_call(listener: &OwnedFd) -> Option<u64> {
-    use rustix::event::{PollFd, PollFlags, poll};
-    loop {
-        let mut ready = [PollFd::new(listener, PollFlags::IN)];
-        let _ = poll(&mut ready, None);
-        if ready[0].revents().contains(PollFlags::HUP) {
-            return None;
-        }
-        // SAFETY: the struct is plain integers, and is the one that this request fills in.
-        unsafe {
-            let mut call: libc::seccomp_notif = zeroed();
-            // It fails if the caller has been stopped or killed meanwhile.
-            if libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0
-            {
-                return Some(call.id);
-            }
-        }
+    // SAFETY: the struct is plain integers, and is the one that this request fills in.
+    unsafe {
+        let mut call: libc::seccomp_notif = zeroed();
+        let result =
+            libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call);
+        (result == 0).then_some(call.id)
     }
 }
 
