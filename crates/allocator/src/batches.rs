@@ -143,11 +143,13 @@ impl Allocator {
             }
         }
         let Reporter { at_once: updates, follows, .. } = reporter;
-        let confirmation = self.draft.outbox.after_commit(id);
-        confirmation.logged = batch.sequence;
-        confirmation.confirm |= follows;
-        if superseded {
-            confirmation.status = RunStatus::Superseded;
+        self.draft.outbox.note_logged(id, batch.sequence);
+        if follows {
+            let confirmation = self.draft.outbox.after_commit(id);
+            confirmation.confirm = true;
+            if superseded {
+                confirmation.status = RunStatus::Superseded;
+            }
         }
         self.draft.outbox.send(Notice { updates, follows, ..answer }, 0, out);
         self.follow_up(out);

@@ -40,6 +40,8 @@ struct Entry {
     /// The shares that it gives a new version.
     published: Vec<ShareId>,
     bytes: usize,
+    /// Some run is to be told of its commit.
+    is_awaited: bool,
     /// Advances of later entries, from credit that this one adds.
     advances: Vec<Notice>,
     confirmations: BTreeMap<RunId, Confirmation>,
@@ -88,6 +90,12 @@ impl Pending {
 
     pub fn has_entry(&self) -> bool {
         self.entries[self.taken].bytes > 0
+    }
+
+    /// Whether anything but the books waits for the next entry.
+    pub fn is_awaited(&self) -> bool {
+        let next = &self.entries[self.taken];
+        next.is_awaited || !next.ended.is_empty() || self.entries.len() > self.taken + 1
     }
 
     pub fn push(&mut self, step: &Step) {
@@ -157,6 +165,16 @@ impl Pending {
 
     /// What `run` will be told once all that was decided so far is committed.
     pub fn after_commit(&mut self, run: RunId) -> &mut Confirmation {
+        self.open().is_awaited = true;
+        self.confirmation(run)
+    }
+
+    /// The open entry has the batch `sequence` of `run`, which any later notice tells it.
+    pub fn note_logged(&mut self, run: RunId, sequence: u64) {
+        self.confirmation(run).logged = sequence;
+    }
+
+    fn confirmation(&mut self, run: RunId) -> &mut Confirmation {
         self.count(size_of::<Update>());
         self.open().confirmations.entry(run).or_default()
     }

@@ -74,6 +74,11 @@ impl Allocator {
         self.draft.outbox.has_entry()
     }
 
+    /// Whether a peer or a large command waits for that entry. Most only keep the books of advances.
+    pub fn is_entry_awaited(&self) -> bool {
+        self.draft.outbox.is_awaited() || self.slice_in.is_some()
+    }
+
     /// Roughly how much waits for a commit. The caller bounds it, by taking no more requests.
     pub fn uncommitted_bytes(&self) -> usize {
         self.draft.outbox.uncommitted_bytes()

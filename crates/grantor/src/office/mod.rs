@@ -457,7 +457,8 @@ impl Tenure {
         let waiting = match self.commands.back() {
             Some(last) if last.serial > self.sent => Waiting::Command,
             _ if self.batch_bytes() > UNCOMMITTED_BYTES / 8 => Waiting::Backlog,
-            _ => Waiting::Refills,
+            _ if self.allocator.is_entry_awaited() => Waiting::Refills,
+            _ => Waiting::Nobody,
         };
         let is_crowded = self.traffic.has_mergers();
         self.allocator.has_entry().then(|| self.pace.next_at(now, waiting, is_crowded))?

@@ -21,6 +21,8 @@ const GUESS: Duration = Duration::from_millis(1);
 const CLOSE: Duration = Duration::from_micros(500);
 /// Entries are this far apart while the leader needs mergers, and so has no time to spare.
 const CROWDED: Duration = Duration::from_millis(1);
+/// An entry that nobody waits for follows the last one after this long. See `journal/hops-of-a-start.md`.
+const UNHURRIED: Duration = Duration::from_millis(3);
 /// Commands may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
 /// Beyond those they are spaced too. Else a flood of them would fill every slot just after a sync, and
@@ -44,6 +46,8 @@ pub struct Costs {
 /// What the next entry holds.
 #[derive(Clone, Copy)]
 pub enum Waiting {
+    /// Only advances and reports, whose senders have had their answers.
+    Nobody,
     Refills,
     /// So many that one entry for each sync would not keep up.
     Backlog,
@@ -67,6 +71,10 @@ impl EntryPacer {
         let after_last = |gap| self.last_sent.map_or(now, |last| last + gap);
         let least = if is_crowded { CROWDED } else { Duration::ZERO };
         match (waiting, self.rested_at(), self.in_flight.len()) {
+            (Waiting::Nobody, ..) => {
+                let due = self.next_at(now, Waiting::Refills, is_crowded)?;
+                Some(due.max(after_last(UNHURRIED)))
+            }
             (Waiting::Command, _, count) if count < SLOTS + SPARE_SLOTS => Some(now),
             (Waiting::Command, _, count) => (count < MOST_SLOTS).then(|| after_last(self.gap())),
             (Waiting::Refills, Some(rested), count) => (count == 0).then_some(rested),
@@ -142,6 +150,15 @@ mod tests {
         (1..SLOTS).for_each(|_| pace.on_send(now));
         assert_eq!(pace.next_at(now, Waiting::Refills, false), None);
         assert_eq!(pace.next_at(now, Waiting::Command, false), Some(now));
+    }
+
+    #[test]
+    fn an_entry_that_nobody_waits_for_leaves_at_once_only_after_a_lull() {
+        let (mut pace, now) = (EntryPacer::default(), Instant::now());
+        pace.on_send(now);
+        pace.on_commit(now);
+        assert_eq!(pace.next_at(now, Waiting::Nobody, false), Some(now + UNHURRIED));
+        assert_eq!(pace.next_at(now + UNHURRIED, Waiting::Nobody, false), Some(now + UNHURRIED));
     }
 
     #[test]
