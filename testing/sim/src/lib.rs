@@ -76,6 +76,9 @@ pub fn run(seed: u64) -> Run {
     if seed % 17 < 5 {
         world.net.claim_sites(seed);
     }
+    if seed % 19 < 6 {
+        world.machines.iter().filter_map(|it| it.grantor()).for_each(|it| it.drive.overlap_syncs());
+    }
     let failure = process::catching_panics(|| world.play()).err();
     let failure = failure.map(|failure| format!("at {} ms: {failure}", world.now));
     let tally = world.checker.lock().tally.clone();
