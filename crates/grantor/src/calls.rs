@@ -252,11 +252,7 @@ impl Replica {
 
     /// Routes from what this replica has applied. To name no peer is as good as to refuse.
     async fn applied_routes(&self, by: DeviceId, query: Query) -> Option<Routes> {
-        let answer = match self.queries.routes_at_once(&self.core.state, by, &query) {
-            Some(routes) => Ok(Answer::Routes(routes)),
-            None => self.queries.ask(by, query).await,
-        };
-        match answer {
+        match self.queries.ask(by, query).await {
             Ok(Answer::Routes(routes)) if !routes.mirrors.is_empty() => Some(routes),
             _ => None,
         }

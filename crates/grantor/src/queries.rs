@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use countdown_host::stalls::Stopwatch;
 use countdown_ledger::{Ledger, RouteTable};
-use countdown_model::query::{Answer, Breadth, Query, Routes};
+use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::{DeviceId, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
@@ -43,8 +43,6 @@ pub struct Queries {
     look_ups: Queue<Query>,
     searches: Queue<(RouteTable, SharePath, Breadth)>,
     pages: Queue<Query>,
-    /// Until when the routes that were worked out on connections' threads are paid for.
-    paid_until: Mutex<Option<Instant>>,
     pub homes: Homes,
     pub distances: Distances,
     pub surveys: crate::surveys::Surveys,
@@ -70,49 +68,6 @@ impl Queries {
         replied.await.unwrap_or(Err(Refusal::NoMajority))
     }
 
-    /// Works routes out on the caller's thread, which spares three changes of thread. That thread also
-    /// carries refills, so this gives `None` unless such answers have been few and quick.
-    pub fn routes_at_once(
-        &self,
-        state: &RwLock<State>,
-        by: DeviceId,
-        query: &Query,
-    ) -> Option<Routes> {
-        let Query::Routes { cap, path, breadth } = query else { return None };
-        let (began, mut paid_until) = (Instant::now(), self.paid_until.try_lock()?);
-        let from = paid_until.map_or(began, |it| it.max(began));
-        (*breadth <= Breadth::Usual && from <= began + BURST / SHARE_OF_TIME).then_some(())?;
-        let table = state.try_read().and_then(|state| {
-            judge(state.ledger.admission(by), Required::Member).ok()?;
-            state.ledger.route_table(by, *cap).ok()
-        })?;
-        let routes = self.search(by, table, path, *breadth);
-        let took = began.elapsed();
-        // A long one holds a refill up by itself, so it costs far more.
-        *paid_until = Some(
-            from + took
-                * SHARE_OF_TIME
-                    .max(took.div_duration_f32(LONG_VISIT / SHARE_OF_TIME) as u32)
-                    .min(1_000),
-        );
-        Some(routes)
-    }
-
-    fn search(
-        &self,
-        by: DeviceId,
-        table: RouteTable,
-        path: &SharePath,
-        breadth: Breadth,
-    ) -> Routes {
-        let tells_home = breadth == Breadth::First && table.may_refill_early;
-        let routes = table.routes_by(path, breadth, &self.distances.from(by));
-        if tells_home {
-            self.homes.expect(&routes);
-        }
-        routes
-    }
-
     /// Like the next two, this works for as long as the replica runs.
     pub async fn look_up_records(&self, state: &RwLock<State>) {
         let mut paid_until = Instant::now();
@@ -127,7 +82,9 @@ impl Queries {
         loop {
             self.searches.until_any().await;
             if let Some((by, ((table, path, breadth), reply))) = self.searches.pop() {
-                let routes = self.search(by, table, &path, breadth);
+                let tells_home = breadth == Breadth::First && table.may_refill_early;
+                let routes = table.routes_by(&path, breadth, &self.distances.from(by));
+                tells_home.then(|| self.homes.expect(&routes));
                 let _ = reply.send(Ok(Answer::Routes(routes)));
             }
             yield_now().await;
