@@ -180,10 +180,7 @@ fn spare(ask: Ask, needed: u64) -> u64 {
     let most = match (ask.visit, ask.surplus >= AMPLE) {
         (Visit::Side, _) => 0,
         (Visit::Home, true) => wanted,
-        (Visit::Home, false) => {
-            let rest = ask.advanceable.unwrap_or(0).saturating_sub(needed);
-            by_credit.max((rest / 2).min(rest.saturating_sub(14)))
-        }
+        (Visit::Home, false) => by_credit,
         (Visit::Hop, false) if ask.advanceable.is_some() => 0,
         (Visit::Hop, _) => {
             let by_window = RESTING.saturating_sub(ask.window + needed);
