@@ -12,6 +12,7 @@ use countdown_client::{has_attributes, set_attributes, write_sparsely};
 use countdown_content::{FileEntry, OBJECTS};
 use countdown_host::deep::{self, at};
 use countdown_host::durable;
+use countdown_host::{BULK_BYTES, give_way};
 use countdown_model::Hash;
 use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -39,7 +40,9 @@ pub(crate) fn copy_all(
     files: &[Vec<Wanted>],
     after_step: &(dyn Fn(u64) -> ControlFlow<()> + Sync),
 ) -> Vec<FileEntry> {
-    let backlog = Backlog::default();
+    let sizes = files.iter().filter_map(|sources| Some(sources.first()?.entry.size));
+    let is_bulk = sizes.fold(0, u64::saturating_add) >= BULK_BYTES;
+    let backlog = Backlog::new(is_bulk);
     let goes_on = |bytes| match after_step(bytes) {
         ControlFlow::Continue(()) => Ok(()),
         ControlFlow::Break(()) => Err(io::Error::from(ErrorKind::Interrupted)),
@@ -58,6 +61,9 @@ pub(crate) fn copy_all(
     };
     let made = Mutex::new(Vec::new());
     let _ = in_parts(folder, files, |draft, part| {
+        if is_bulk {
+            give_way();
+        }
         for sources in part {
             for file in sources {
                 match put(draft, &file.place, |draft| make(file, draft)) {

@@ -18,7 +18,7 @@ use super::lacking::{Files, Mirrored, Survey};
 use super::layout::{self, TREES};
 use super::scan::{Item, Scanner};
 use super::stored_version::StoredVersion;
-use super::{Adopted, Library, LibraryError, Origin, Progress, on_own_threads};
+use super::{Adopted, Library, LibraryError, Origin, Progress, on_threads_for};
 use crate::{FileEntry, Manifest};
 
 /// Looking for a file takes ten times the memory of knowing where it is.
@@ -83,7 +83,8 @@ impl Mirrored<'_> {
             let batch = Vec::from_iter(batch.iter().filter(|it| !found.contains(it.1.hash)));
             let progress = |part: Progress| progress(part.after(before));
             let _alone = self.share_dir.lock()?;
-            let (copies, hashed) = on_own_threads(threads_for(&batch), || {
+            let bytes = batch.iter().map(|it| it.1.size).fold(0, u64::saturating_add);
+            let (copies, hashed) = on_threads_for(bytes, threads_for(&batch), || {
                 let candidates = self.candidates(&batch, whence)?;
                 self.hash(candidates, whence, &progress)
             })?;

@@ -159,7 +159,18 @@ impl Library {
 /// Runs parallel `work` outside the process's common threads, which finish one job before they
 /// take the next. A peer works on several shares at once. 0 stands for a thread a core.
 fn on_own_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
-    match rayon::ThreadPoolBuilder::new().num_threads(threads).build() {
+    on_threads_for(0, threads, work)
+}
+
+/// The same, for work on so many `bytes`. If they are many, reads get a core first.
+fn on_threads_for<T: Send>(bytes: u64, threads: usize, work: impl FnOnce() -> T + Send) -> T {
+    use countdown_host::{BULK_BYTES, give_way};
+    let on_start = move |_| {
+        if bytes >= BULK_BYTES {
+            give_way();
+        }
+    };
+    match rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(on_start).build() {
         Ok(pool) => pool.install(work),
         Err(_) => {
             crate::cores::ensure_a_pool();
