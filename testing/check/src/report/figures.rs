@@ -48,6 +48,8 @@ pub struct Figures {
     pub job_start_ms: Quantiles,
     /// Reads up to 64 KiB, but for each agent's first burst under a capability.
     pub after_first_burst_ms: Quantiles,
+    /// Those of a job that fell due after its delegation. Earlier ones can only wait for that.
+    pub after_delegation_ms: Quantiles,
     pub control_after_first_burst_ms: Option<Quantiles>,
     pub times_control_after_first_burst: Option<Ratios>,
     /// Reads in the first second of agents that start in step, warm-up or not.
@@ -227,6 +229,7 @@ impl Figures {
             new_job_ms: of(&[Wait::NewJob]),
             job_start_ms: of(&[Wait::JobStart]),
             after_first_burst_ms: later,
+            after_delegation_ms: of(&[Wait::AfterDelegation]),
             control_after_first_burst_ms: plain_later,
             times_control_after_first_burst: plain_later.map(|plain| later.over(plain)),
             generator_late_ms: of(&[Wait::Lateness]),

@@ -98,6 +98,7 @@ fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
         ("first reads of new jobs", figures.new_job_ms),
         ("the same from the call to delegate", figures.job_start_ms),
         ("after each first burst", figures.after_first_burst_ms),
+        ("the same, if due after the delegation", figures.after_delegation_ms),
         ("revocations", figures.revoke_wait_ms),
     ];
     let first_second = figures.first_second_ms.map(|waits| ("first second in step", waits));

@@ -221,6 +221,8 @@ pub(crate) enum Wait {
     ControlSmall,
     ControlLarge,
     ControlAfterFirstBurst,
+    /// Those of [`Self::AfterFirstBurst`] that fell due once their capability had been made.
+    AfterDelegation,
 }
 
 /// How a refill came.

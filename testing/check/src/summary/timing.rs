@@ -190,7 +190,11 @@ impl<'a> Reducer<'a> {
             add(Wait::NewJob, wait);
             add(Wait::JobStart, wait + job.made.saturating_sub(job.sent));
         } else if !is_first_burst && read.length <= SMALL_KIB << 10 {
-            add(Wait::AfterFirstBurst, read.ended.saturating_sub(read.scheduled));
+            let wait = read.ended.saturating_sub(read.scheduled);
+            add(Wait::AfterFirstBurst, wait);
+            if job.is_some_and(|job| job.made <= read.scheduled) {
+                add(Wait::AfterDelegation, wait);
+            }
         }
     }
 
