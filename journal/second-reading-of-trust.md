@@ -42,4 +42,12 @@ Not read here: `job_folders.rs` but for one test, and the oracle of `random_show
 
 The fault audit's points 1 and 4 are mended: it now fails if a version after a receipt has a delivery under that capability, and it sees hidden names everywhere but in the receiver's folder. `is_served` retries only exits 6 and 7.
 
-Two more have new tests beside the weakened ones: `nor_does_it_join_the_parts_of_a_replaced_file_once_the_home_is_back`, and `but_it_hides_no_loss_of_the_same_run`. The audit's points 2, 3 and 5 stand, as do the rows for a mirror's export and for `random_show/owners.rs`.
+Two more have new tests beside the weakened ones: `nor_does_it_join_the_parts_of_a_replaced_file_once_the_home_is_back`, and `but_it_hides_no_loss_of_the_same_run`. The other five were mended later:
+
+| Check | Now |
+|---|---|
+| The audit's point 2 | inotify reports each file that is staged after a job's first receipt, until the round ends. That holds for every job, and for a team's members |
+| Point 3 | A third flood has as many folders as files |
+| Point 5 | An export must exit with 0, or with 3 or 6 where the mirror may be behind. The last copy is read by an export, so a version must name it |
+| A mirror's tree | `nor_one_in_a_plain_copy_of_a_mirrors_tree_of_0_7` uses the tree that release 0.7 recorded |
+| `random_show`, after a restore | "No owner could hand in" is accepted only if a home's note really lacks a version that it published. Otherwise `share` gets no option at first. It must ask about a new name exactly if some owner has never published, and a name is added to see that. Only then is it answered |

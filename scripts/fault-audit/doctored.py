@@ -93,8 +93,16 @@ def sight(start: int, files: dict[str, str], is_current: bool = True, path: str 
     return line("sight", start, place="a version", path=path, files=files, is_current=is_current)
 
 
-def flood(before: int, after: int) -> dict:
-    return line("flood", cap="writer", names=1200, before=before, after=after)
+def flood(before: int) -> dict:
+    return line("flood", cap="writer", names=1200, before=before)
+
+
+def write_leak(names: int) -> dict:
+    return line("write_leak", cap="writer", outstanding=1, names=names)
+
+
+def export(code: int, is_current: bool) -> dict:
+    return line("export", node="mirror", code=code, told="", is_current=is_current)
 
 
 def write_revoke(outstanding: int, names: list[str]) -> dict:
@@ -121,6 +129,8 @@ SOUND = [
     sight(8, {FRAME: TAKES[2]}),
     line("ask_to_revoke_writes", 59, cap="writer"),
     write_revoke(1, [FRAME]),
+    write_leak(1),
+    export(6, is_current=False),
     line("newest_after_receipt", 60, cap="writer", path="round/job", number=2),
     line("deliveries", rows=[{"capability": "writer", "path": "round/job", "number": 2}]),
     line("write_issue", cap="undone", path="other/job", writes=1),
@@ -289,7 +299,7 @@ SPOILED = [
     (write_judge.versions_add_up, [versions((1, 1021), (2, 1021 + 2**20))]),
     (write_judge.write_counts_hold, [sight(1, {"round/job": "folder"}), write_tree(5)]),
     (write_judge.write_counts_hold, [write_tree(3)]),
-    (write_judge.write_leaks_are_bounded, [flood(200, 2)]),
+    (write_judge.write_leaks_are_bounded, [write_leak(2)]),
     (write_judge.write_leaks_are_bounded, [write_revoke(65, [FRAME])]),
     (write_judge.nothing_is_committed_after_a_receipt, [write_revoke(1, [])]),
     (
@@ -310,12 +320,18 @@ SPOILED = [
     ),
     (write_judge.nothing_is_confirmed_without_majority, put(25, 0)),
     (write_judge.mirrors_have_what_was_waited_for, [line("waited", node="mirror", lacks=[FRAME])]),
+    (write_judge.exports_work, [export(1, is_current=False)]),
+    (write_judge.exports_work, [export(6, is_current=True)]),
+    (
+        write_judge.nothing_is_committed_after_a_receipt,
+        [flood(200) | {"cap": "undone"}, sight(61, {"other/job/a": "folder"}, path="other")],
+    ),
     (write_judge.write_refusals_are_true, put(15 * SECOND, 2)),
     (write_judge.write_refusals_are_true, put(50, 4)),
     (write_judge.write_refusals_are_true, [write_tree(3)]),
     (write_judge.write_refusals_are_true, put(50 * SECOND, 6)),
     (write_judge.write_refusals_are_true, put(15 * SECOND, 6, told="disk is full")),
-    (write_judge.writers_were_at_work, [flood(1200, 0)]),
+    (write_judge.writers_were_at_work, [flood(1200)]),
     (rolling.upgrades_roll, [line("unexpected", what="a refusal", seen="none")]),
     (rolling.upgrades_roll, [line("must_be_served", caps=["a"]), line("rolled"), read("NoPeer")]),
 ]

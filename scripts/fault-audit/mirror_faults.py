@@ -4,6 +4,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from cluster import READERS_IP, Node, until
 from faults import Round, ips, kind
@@ -206,6 +207,7 @@ class MirrorRound(Round):
         file.parent.mkdir()
         file.write_text(f'"{text}"\n')
         owner.must("share", file.parent, "--name", share)
+        root = owner.must("versions", share)[0]["version"]
         for peer in [mirror, self.caches()[0]]:
             peer.must("mirror", "allow", owner.name)
         owner.must("mirror", "add", share, "--to", mirror.name)
@@ -217,7 +219,11 @@ class MirrorRound(Round):
         self.load.revoke()
         for words in [["prune", share, "--keep", "1"], ["unshare", share, "--revoke"]]:
             owner.call(*words)
-            stored = mirror.home.glob(f"mirrors/{share}/countdown-objects/*/*")
-            copies = [path.read_text() for path in stored]
-            found = copies[0].strip('"\n') if copies else None
+            # If the mirror has completed the second version, that names the same bytes.
+            copies = []
+            for version in [[], ["--version", root]]:
+                copy = self.cluster.folder / f"exported-{next(self.cluster.numbers)}"
+                mirror.call("mirror", "export", share, copy, *version)
+                copies += filter(Path.exists, [copy / "plate", copy / "renamed"])
+            found = copies[0].read_text().strip('"\n') if copies else None
             self.cluster.note("last_copy", command=words[0], published=text, read=found)

@@ -40,6 +40,7 @@ CHECKS = [
     write_judge.nothing_is_committed_after_a_receipt,
     write_judge.nothing_is_confirmed_without_majority,
     write_judge.mirrors_have_what_was_waited_for,
+    write_judge.exports_work,
     write_judge.write_refusals_are_true,
     write_judge.writers_were_at_work,
     rolling.upgrades_roll,

@@ -107,23 +107,22 @@ class WriteRound(Round):
     def fast_writers_are_revoked(self) -> None:
         """The receiver sleeps through each revocation with units in hand, and may wake cut off."""
         writers = self.load.writers
-        for is_cut_off in [False, True]:
+        for is_cut_off, has_folders in [(False, False), (True, False), (True, True)]:
             job = writers.grant(10**6)
-            put = writers.start(writers.put, job, dict.fromkeys(map(str, range(FLOOD)), b""))
+            frames: dict[str, bytes | None] = dict.fromkeys(map(str, range(FLOOD)), b"")
+            frames |= {f"{it}-folder": None for it in frames if has_folders}
+            put = writers.start(writers.put, job, frames)
             while not put.done() and len(staged_for(writers.top, job.path, job.cap)) < UNDER_WAY:
                 time.sleep(0.002)
             writers.receiver.pause()
             if is_cut_off:
                 self.cluster.cut(([writers.receiver.ip], ips(self.cluster.grantors + self.peers)))
             writers.revoke(job)
-            before, seen = staged_for(writers.top, job.path, job.cap), set()
+            before = len(staged_for(writers.top, job.path, job.cap))
+            self.cluster.note("flood", cap=job.cap, names=FLOOD, before=before)
             writers.receiver.start()
-            # They are deleted once the receiver learns of the revocation.
-            for _ in range(100):
-                seen |= staged_for(writers.top, job.path, job.cap)
-                time.sleep(0.01)
-            counts = {"before": len(before), "after": len(seen - before)}
-            self.cluster.note("flood", cap=job.cap, names=FLOOD, **counts)
+            # It has this long to use its units while it is cut off. They are counted later.
+            time.sleep(1)
             writers.look_at_disks(writers.round)
             self.cluster.heal()
 

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from judge import WINDOW, Record
 from reason_judge import RECOVERY, Causes
-from writers import A_VERSION, EXHAUSTED, FOLDER, GRAIN, KILLED, REVOKED, UNAVAILABLE
+from writers import A_VERSION, EXHAUSTED, FOLDER, GRAIN, KILLED, NO_SUCH_PATH, REVOKED, UNAVAILABLE
 
 MIB = 1 << 20
 RECEIVER = 0
@@ -31,10 +31,9 @@ def cost(content: str) -> int:
 
 
 def leaks(record: Record) -> Iterator[tuple[dict, int]]:
-    """Each receipt, with the number of files that a flood staged after it, if it is the first."""
-    floods = {it["cap"]: it["after"] for it in record.lines["flood"]}
-    for line in record.lines["write_revoke"]:
-        yield line, floods.pop(line["cap"], 0)
+    """Each receipt. A first one also comes with the number of files that were staged after it."""
+    yield from ((line, 0) for line in record.lines["write_revoke"])
+    yield from ((line, line["names"]) for line in record.lines["write_leak"])
 
 
 def confirmed_files_stay(record: Record) -> Iterator[str]:
@@ -125,8 +124,12 @@ def nothing_is_committed_after_a_receipt(record: Record) -> Iterator[str]:
             if is_its and row["number"] > line["number"]:
                 yield f"{line['cap']} made version {row['number']} after its receipt"
     found = landed(record)
+    # Folders are not staged. A flood is one delivery, and the loop above has judged its version.
+    delivered = {row["capability"] for it in record.lines["deliveries"] for row in it["rows"]}
+    delivered &= {it["cap"] for it in record.lines["flood"]}
     for line in record.lines["write_revoke"]:
-        names = {name for name, _ in found[line["cap"]] if name.count("/") > 1}
+        files = (it for it in found[line["cap"]] if it[1] != FOLDER or line["cap"] not in delivered)
+        names = {name for name, _ in files if name.count("/") > 1}
         for name in names - set(line["names"]):
             yield f"{line['cap']} made {name} after its receipt"
 
@@ -142,6 +145,13 @@ def mirrors_have_what_was_waited_for(record: Record) -> Iterator[str]:
     for line in record.lines["waited"]:
         if line["lacks"]:
             yield f"{line['node']} lacked {line['lacks']} after `put --wait` under {line['cap']}"
+
+
+def exports_work(record: Record) -> Iterator[str]:
+    """Only a mirror that may be behind can lack a path or some files, and then it says which."""
+    for line in record.lines["export"]:
+        if line["code"] not in ([0] if line["is_current"] else [0, NO_SUCH_PATH, UNAVAILABLE]):
+            yield f"{line['node']} exported with exit {line['code']}: {line['told'].strip()}"
 
 
 def write_refusals_are_true(record: Record) -> Iterator[str]:

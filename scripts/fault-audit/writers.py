@@ -12,9 +12,10 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from pathlib import Path
 from random import Random
-from threading import Event, get_ident
+from threading import Event, Lock, get_ident
 
 from cluster import AGENTS, PATIENCE_S, READERS_IP, Cluster, Node, Stalled, until
+from new_names import NewNames
 
 SHARE, TEAM = "frames", "farm"
 # Every file's size is a multiple of this prime, so a version's total size betrays a part of one.
@@ -82,6 +83,8 @@ class Writers:
         self.jobs: list[Job] = []
         self.doomed: list[Job] = []
         self.confirmed: list[str] = []
+        self.receipts_lock = Lock()
+        self.receipts: dict[Job, tuple[int, NewNames]] = {}
 
     def begin(self) -> None:
         self.top.mkdir()
@@ -216,7 +219,10 @@ class Writers:
         for mirror in self.mirrors:
             copy = self.cluster.folder / f"exported-{get_ident()}"
             start = time.monotonic_ns()
-            mirror.call("mirror", "export", SHARE, copy, *["--path", path] * bool(path))
+            words = ["mirror", "export", SHARE, copy, *["--path", path] * bool(path)]
+            code, told = self.run(mirror, words)
+            fields = {"code": code, "told": told, "is_current": are_mirrors_current}
+            self.cluster.note("export", node=mirror.name, **fields)
             self.look(mirror.name, copy, path, start, are_mirrors_current)
             shutil.rmtree(copy, ignore_errors=True)
 
@@ -240,6 +246,10 @@ class Writers:
         """Records the receipt, the names that the job has made or staged, and what is newest."""
         self.cluster.note("ask_to_revoke_writes", cap=job.cap)
         outstanding = self.receiver.must("revoke", job.cap)["outstanding"]
+        with self.receipts_lock:
+            if job not in self.receipts:
+                folders = [self.top / it for it in [job.path, *Path(job.path).parents]]
+                self.receipts[job] = outstanding, NewNames(folders)
         newest = max(it["number"] or 0 for it in self.receiver.must("versions", SHARE))
         self.cluster.note("newest_after_receipt", cap=job.cap, path=job.path, number=newest)
         staged = {f"{job.path}/{it}" for it in staged_for(self.top, job.path)}
@@ -255,6 +265,20 @@ class Writers:
         while self.tasks:
             self.tasks.pop().result()
         list(self.pool.map(self.revoke, [it for it in self.jobs if it.path.startswith(self.round)]))
+        self.note_leaks()
+
+    def note_leaks(self) -> None:
+        """Records the files that each job has staged between its first receipt and now."""
+        leaves = {job: self.receiver.must("tree", job.cap) for job in self.receipts}
+        for job, (outstanding, made) in self.receipts.items():
+            # A team's member writes under a leaf of its own.
+            caps = tuple(it["id"] for it in leaves[job])
+            staged = [it for it in made.take() if it.startswith(STAGED) and it.endswith(caps)]
+            # The receiver's own test of its disk.
+            staged = [it for it in staged if not it.startswith(f"{STAGED}trial-")]
+            self.cluster.note("write_leak", cap=job.cap, outstanding=outstanding, names=len(staged))
+            made.close()
+        self.receipts.clear()
 
     def finish(self) -> None:
         """Looks at all that was ever delivered, and records the group's own figures."""

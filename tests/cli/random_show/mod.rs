@@ -11,7 +11,7 @@ mod owners;
 mod promises;
 mod studio;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::Path;
@@ -19,12 +19,14 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::Duration;
 
 use countdown_client::{Client, Inventory};
+use countdown_model::SharePath;
+use countdown_model::upkeep::LastWork;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use self::studio::{Finished, Studio};
-use crate::common::{Cluster, Process, eventually, write};
+use crate::common::{Cluster, Process, Ran, eventually, write};
 
 const SEEDS: Range<u64> = 0..2;
 const STEPS: usize = 150;
@@ -62,6 +64,64 @@ fn whatever_happens_only_finished_files_arrive_and_all_copies_converge() {
     for_each_seed(play);
 }
 
+/// Shares the `folder` after a restore, by `share` with some options. An owner that has never published cannot
+/// show that its home is not from a snapshot. Just then the first new name raises a question.
+fn share_after_a_restore(
+    cluster: &Cluster,
+    owners: &[&str],
+    (folder, names_before): (&Path, BTreeSet<SharePath>),
+    share: impl Fn(&str) -> Ran,
+) {
+    let is_in_doubt = owners.iter().any(|it| noted_roots(cluster, it).is_empty());
+    let is_asked = || {
+        let mut ran = share("");
+        let is_asked = ran.code == 2 && ran.stderr.contains("add --allow-exposure once");
+        if is_asked {
+            ran = share(" --allow-exposure");
+        }
+        assert_eq!(ran.code, 0, "`share` after the restore: {ran:?}");
+        is_asked
+    };
+    let was_asked = is_asked();
+    let follower = cluster.admin().once_available("grant reel --to agent-1 --reads 1m --follow");
+    let names = names(cluster, String::from_utf8(follower.stdout).unwrap().trim());
+    let new = Vec::from_iter(names.difference(&names_before));
+    eprintln!("  in doubt: {is_in_doubt}, asked: {was_asked}, new names: {}", new.len());
+    assert_eq!(was_asked, is_in_doubt && !new.is_empty(), "the question about {new:?}");
+
+    fs::create_dir(folder.join("new-name")).unwrap();
+    assert_eq!(is_asked(), is_in_doubt && !was_asked, "the question about a later name");
+    fs::remove_dir(folder.join("new-name")).unwrap();
+    assert!(!is_asked());
+}
+
+/// The [short](LastWork::short) roots of the versions that the `owner`'s home knows it to have published.
+fn noted_roots(cluster: &Cluster, owner: &str) -> Vec<u64> {
+    let Ok(note) = fs::read(cluster.device(owner).home.join("last-version-reel.json")) else {
+        return Vec::new();
+    };
+    let note: serde_json::Value = serde_json::from_slice(&note).unwrap();
+    serde_json::from_value(note["made"].clone()).unwrap()
+}
+
+/// Whether a watch was killed after publishing, and before its home had noted that.
+fn has_an_unnoted_version(cluster: &Cluster) -> bool {
+    let ask =
+        || async { Client::open(&cluster.admin().home)?.kept_versions("reel".parse()?).await };
+    let kept = eventually("the versions are listed", || runtime().block_on(ask()).ok());
+    kept.iter().any(|version| {
+        let by = version.published.as_ref().map(|it| it.by.as_str());
+        by.is_some_and(|it| !noted_roots(cluster, it).contains(&LastWork::short(version.root)))
+    })
+}
+
+/// Every path of the newest version.
+fn names(cluster: &Cluster, follower: &str) -> BTreeSet<SharePath> {
+    let Inventory { files, links, dates, .. } = list(cluster, follower);
+    let files = files.into_iter().map(|it| it.0).chain(links.into_iter().map(|it| it.0));
+    files.chain(dates.into_iter().map(|it| it.0)).collect()
+}
+
 fn for_each_seed(play: fn(u64)) {
     let seeds = std::env::var("COUNTDOWN_SHOW_SEEDS").map_or(SEEDS, |seeds| {
         let (first, end) = seeds.split_once("..").expect("COUNTDOWN_SHOW_SEEDS is a range");
@@ -82,8 +142,11 @@ fn list(cluster: &Cluster, cap: &str) -> Inventory {
     let walk = || async {
         Client::open(&cluster.agent(1).home)?.capability(cap.parse().unwrap()).walk(None).await
     };
-    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     eventually("it is listed", || runtime().block_on(walk()).ok())
+}
+
+fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 
 fn play(seed: u64) {

@@ -258,23 +258,33 @@ impl<'a> Studio<'a> {
         disks.filter(|disk| disk.is_away).for_each(Disk::go_or_come);
     }
 
-    /// The owner `at` then shares with no option, whoever has published last, unless some owner never has.
+    /// The owner `at` then shares with no option, whoever has published last, unless it is rightly asked.
     fn restore(&mut self, at: usize) {
         self.bring_disks_back();
         self.owners[at].finish_saving();
         self.fetch(at);
         self.owners.iter_mut().for_each(|owner| owner.watch = None);
+        let is_unnoted = self.has_watched && super::has_an_unnoted_version(self.cluster);
+        let names = super::names(self.cluster, &self.follower);
         self.grantors.restore(self.cluster, &DEVICES);
-        // Such an owner cannot show that its home is not from a snapshot.
-        let has_published =
-            |it| self.cluster.device(it).home.join("last-version-reel.json").exists();
-        let option = if DEVICES.into_iter().all(has_published) { "" } else { " --allow-exposure" };
-        let ran = self.run_share(at, option, |ran| ran.code != 6);
-        if ran.code != 0 {
-            // A watch may have been killed after publishing, and before its home had noted that.
-            let is_unnoted = self.has_watched && ran.stderr.contains("no owner could hand in");
-            assert!(is_unnoted, "`share` after the restore: {ran:?}");
-            self.share(at, &format!(" --allow-revert{DELETE} --allow-exposure"), &[0]);
+        let share = |options: &str| self.run_share(at, options, |ran| ran.code != 6);
+        if is_unnoted {
+            eprintln!("  a watch was killed before it had noted its version");
+            let ran = share(" --allow-exposure");
+            if ran.code != 0 {
+                assert!(
+                    ran.stderr.contains("no owner could hand in"),
+                    "after the restore: {ran:?}"
+                );
+                self.share(at, &format!(" --allow-revert{DELETE} --allow-exposure"), &[0]);
+            }
+        } else {
+            super::share_after_a_restore(
+                self.cluster,
+                &DEVICES,
+                (&self.owners[at].top, names),
+                share,
+            );
         }
         self.follow();
     }

@@ -121,10 +121,12 @@ impl<'a> Studio<'a> {
             22 => self.unshare_and_start_again(),
             _ => {
                 self.fetch_all();
+                let names = super::names(self.cluster, &self.follower);
                 self.grantors.restore(self.cluster, &PEERS);
-                // An owner that has never published cannot show that its home is not from a snapshot.
-                let note = self.cluster.device("peer-1").home.join("last-version-reel.json");
-                self.go_on(if note.exists() { "" } else { " --allow-exposure" });
+                let share = |options: &str| self.share("main", options);
+                let main = (&*self.cluster.path("main"), names);
+                super::share_after_a_restore(self.cluster, &["admin", "peer-1"], main, share);
+                self.go_on();
                 Grantors::back_up(self.cluster);
             }
         }
@@ -239,7 +241,8 @@ impl<'a> Studio<'a> {
 
     /// The owner has asked for a share that is just the main folder.
     fn start_again(&mut self, options: &str) {
-        self.go_on(options);
+        self.ok("main", options);
+        self.go_on();
         self.confirmed = self
             .files_in("main")
             .into_iter()
@@ -247,8 +250,7 @@ impl<'a> Studio<'a> {
             .collect();
     }
 
-    fn go_on(&mut self, options: &str) {
-        self.ok("main", options);
+    fn go_on(&mut self) {
         for line in [
             "owners reel --add peer-1",
             "mirror add reel --to peer-2",
