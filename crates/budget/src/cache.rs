@@ -66,8 +66,6 @@ pub struct Budget<W> {
     by_leaf: HashMap<Leaf, LineId, FixedState>,
     /// The lines by which mirrors fetch.
     fetching: HashSet<LineId, FixedState>,
-    /// Those of them that have served since their last report.
-    unreported: HashSet<LineId, FixedState>,
     next_line: LineId,
     memory: Memory,
     revoked: [HashSet<CapId, FixedState>; 2],
@@ -103,7 +101,6 @@ impl<W> Budget<W> {
             lines: HashMap::default(),
             by_leaf: HashMap::default(),
             fetching: HashSet::default(),
-            unreported: HashSet::default(),
             next_line: 0,
             memory: Memory::default(),
             revoked: Default::default(),
@@ -379,7 +376,6 @@ impl<W> Budget<W> {
         self.lines.clear();
         self.by_leaf.clear();
         self.fetching.clear();
-        self.unreported.clear();
         batches
     }
 
@@ -565,11 +561,7 @@ impl<W> Budget<W> {
         line.shed(now, path);
         if line.demand.fetches {
             self.fetching.insert(id);
-            match line.lacks_a_report() {
-                true => self.unreported.insert(id),
-                false => self.unreported.remove(&id),
-            };
-            line.is_timed = self.unreported.len() <= MAX_TIMED_FETCHERS;
+            line.is_timed = self.fetching.len() <= MAX_TIMED_FETCHERS;
         }
         if line.gains_from_check() {
             self.checks.is_due |= line.needs_check();
@@ -611,7 +603,6 @@ impl<W> Budget<W> {
                     self.memory.discharge(line.leaf.reader, LINE_BYTES + terms);
                     self.lines.remove(&id);
                     self.fetching.remove(&id);
-                    self.unreported.remove(&id);
                 } else {
                     (self.urgency, self.confirm) = (self.urgency.max(Urgency::Soon), true);
                 }

@@ -412,10 +412,6 @@ impl<W> Line<W> {
         }
     }
 
-    pub fn lacks_a_report(&self) -> bool {
-        self.told.outdated_at.is_some()
-    }
-
     /// When the leader's figures will have lacked a read for a second.
     fn stale_at(&self) -> Option<Time> {
         self.told.outdated_at.filter(|_| self.is_timed).map(|at| on_tick(at + PAUSE))

@@ -245,25 +245,3 @@ fn nor_does_it_lack_a_fetch_at_a_source_with_many_mirrors() {
     (0..140).for_each(|_| world.pass(10 * MS));
     assert_eq!(world.units().served, before + 1, "a fetch was not shown");
 }
-
-/// Prints what a source of 100 mirrors reports in 30 s, at each rate of fetches.
-#[test]
-fn reports_of_a_source_in_a_fleet() {
-    for gap in [500, 100, 40, 10] {
-        let mut world = world();
-        let leaves = Vec::from_iter((100..200).map(|mirror| {
-            world.become_new_mirror(mirror);
-            world.read(0);
-            world.leaf
-        }));
-        world.pass(2 * QUIET);
-        let before = world.peers[0].budget.stats().reports;
-        for fetch in 0..30_000 / gap {
-            world.leaf = leaves[(fetch as usize * 37 + fetch as usize / 7 * 11) % leaves.len()];
-            world.read(0);
-            world.pass(gap * MS);
-        }
-        let reports = world.peers[0].budget.stats().reports - before;
-        println!("{} fetches, {reports} reports", 30_000 / gap);
-    }
-}
