@@ -39,9 +39,7 @@ impl Errand<'_> {
         }
         let is_owed = || {
             let granted = granted_folder_above(&terms.scope, self.path);
-            // `grant` has checked that each path that it names is in the version.
-            let is_granted = granted.is_some() || terms.scope.paths().contains(self.path);
-            is_granted && !self.route.is_on_demand(peer)
+            granted.is_some_and(|it| capability.knows_folder(&it)) && !self.route.is_on_demand(peer)
         };
         match verify_absence(capability.root(terms), self.path, proof) {
             Ok(Absence::Proven) => Err(word),

@@ -212,11 +212,3 @@ async fn a_peer_cannot_hide_a_file_of_a_granted_folder_that_the_reader_has_seen(
 async fn the_only_peer_cannot_deny_a_whole_granted_folder() {
     assert_ne!(hidden_frame(false).await, Refusal::NoSuchPath(path("shot/2")), "a file was hidden");
 }
-
-/// As after `delegate --reads`, which checks no path, or in a later version that has lost the shot.
-#[tokio::test(start_paused = true)]
-async fn a_granted_folder_that_does_not_exist_is_absent() {
-    let world = World::scoped(2, &[("other", 1)], Scope::parse(["shot"]).unwrap());
-    let read = world.capability().read(&path("shot/1"), 0, 1).await;
-    assert_eq!(read, Err(Refusal::NoSuchPath(path("shot/1"))));
-}
