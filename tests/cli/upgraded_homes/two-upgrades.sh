@@ -53,8 +53,13 @@ share-a-draft)
         on admin revoke --share show
         echo later >show/notes
         on admin share show --name show --wait
-        on admin prune show --keep 1
-        [[ $(on admin --json versions show | grep -o '"number"' | wc -l) == 1 ]]
+        # A mirror keeps a version until it has given back its capability for that.
+        for ((tries = 600; tries > 0; tries--)); do
+            on admin prune show --keep 1
+            [[ $(on admin --json versions show | grep -o '"number"' | wc -l) != 1 ]] || break
+            sleep 0.1
+        done
+        ((tries > 0))
     fi
     rm "$3/cut"
     echo "an old draft" >"$3/cut"
