@@ -179,7 +179,9 @@ def restart(bench: Bench, grantors_ms: int, readers_ms: int) -> Figures:
     group.stop("admin")
     kinds = {"light": ("10/s", 4, 9), "busy": ("150/s", 4, 3), "long": ("10/s", 256, 3)}
     jobs = {
-        kind: [group.job("node", group.grant("reel", "node"), "reel", pace, 30, kib) for _ in range(n)]
+        kind: [
+            group.job("node", group.grant("reel", "node"), "reel", pace, 30, kib) for _ in range(n)
+        ]
         for kind, (pace, kib, n) in kinds.items()
     }
     time.sleep(5)

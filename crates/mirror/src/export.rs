@@ -116,8 +116,6 @@ impl Export<'_> {
 
     /// The one to export, and then the earlier ones.
     fn versions(&self) -> Result<Vec<Stored>, Refusal> {
-        // A running mirror writes to its home first. In this order its next version never puts the store ahead.
-        let in_store = Names(&Store(self.home).own_names(self.share)).versions(self.share);
         let mut all = ShareRecords::new(self.home).versions_at_hand(self.share)?;
         if all.first().is_none_or(|it| it.is_only_in_store) {
             let others = groups::unused_stores(self.home, self.share);
@@ -135,7 +133,7 @@ impl Export<'_> {
             all.extend(others.concat());
         }
         if self.version.is_none() {
-            self.require_one_newest(&all, &in_store)?;
+            self.require_one_newest(&all)?;
         }
         let first = all.iter().position(|it| self.version.is_none_or(|root| root == it.root));
         let which = if self.version.is_some() { "no such version" } else { "no version" };
@@ -145,7 +143,8 @@ impl Export<'_> {
 
     /// A share may go back to an earlier version. So if the home and the store each have the other's
     /// newest, neither is known to be the later.
-    fn require_one_newest(&self, all: &[Stored], in_store: &[Stored]) -> Result<(), Refusal> {
+    fn require_one_newest(&self, all: &[Stored]) -> Result<(), Refusal> {
+        let in_store = Names(&Store(self.home).own_names(self.share)).versions(self.share);
         match (all.first(), in_store.split_first()) {
             (Some(own), Some((stored, earlier)))
                 if earlier.iter().any(|it| it.root == own.root) =>
