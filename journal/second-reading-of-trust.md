@@ -48,6 +48,6 @@ Two more have new tests beside the weakened ones: `nor_does_it_join_the_parts_of
 |---|---|
 | The audit's point 2 | inotify reports each file that is staged after a job's first receipt, until the round ends. That holds for every job, and for a team's members |
 | Point 3 | A third flood has as many folders as files |
-| Point 5 | An export must exit with 0, or with 3 or 6 where the mirror may be behind. The last copy is read by an export, so a version must name it |
+| Point 5 | An export must exit with 0, or with 3 or 6 where the mirror may be behind. That found [a needless refusal](bugs/export-takes-a-new-version-for-a-backup.md), which it excuses by its words. The last copy is read by an export, so a version must name it |
 | A mirror's tree | `nor_one_in_a_plain_copy_of_a_mirrors_tree_of_0_7` uses the tree that release 0.7 recorded |
-| `random_show`, after a restore | "No owner could hand in" is accepted only if a home's note really lacks a version that it published. Otherwise `share` gets no option at first. It must ask about a new name exactly if some owner has never published, and a name is added to see that. Only then is it answered |
+| `random_show`, after a restore | "No owner could hand in" is accepted only if some home's last version is really in no home's note. Otherwise `share` gets no option at first. It must ask about a new name exactly if some owner has never published, and a name is added to see that. Only then is it answered |

@@ -19,6 +19,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::Duration;
 
 use countdown_client::{Client, Inventory};
+use countdown_content::Library;
 use countdown_model::SharePath;
 use countdown_model::upkeep::LastWork;
 use rand::rngs::StdRng;
@@ -104,14 +105,14 @@ fn noted_roots(cluster: &Cluster, owner: &str) -> Vec<u64> {
     serde_json::from_value(note["made"].clone()).unwrap()
 }
 
-/// Whether a watch was killed after publishing, and before its home had noted that.
-fn has_an_unnoted_version(cluster: &Cluster) -> bool {
-    let ask =
-        || async { Client::open(&cluster.admin().home)?.kept_versions("reel".parse()?).await };
-    let kept = eventually("the versions are listed", || runtime().block_on(ask()).ok());
-    kept.iter().any(|version| {
-        let by = version.published.as_ref().map(|it| it.by.as_str());
-        by.is_some_and(|it| !noted_roots(cluster, it).contains(&LastWork::short(version.root)))
+/// Whether the last version of some home is one that no home has noted, as its watch was killed too soon.
+fn has_an_unnoted_version(cluster: &Cluster, owners: &[&str]) -> bool {
+    let noted = Vec::from_iter(owners.iter().flat_map(|it| noted_roots(cluster, it)));
+    owners.iter().any(|owner| {
+        let library = Library::open(cluster.device(owner).home.join("library")).unwrap();
+        // The share is the group's first.
+        let newest = library.newest(0).ok().flatten();
+        newest.is_some_and(|it| !noted.contains(&LastWork::short(it.root)))
     })
 }
 
@@ -142,11 +143,8 @@ fn list(cluster: &Cluster, cap: &str) -> Inventory {
     let walk = || async {
         Client::open(&cluster.agent(1).home)?.capability(cap.parse().unwrap()).walk(None).await
     };
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     eventually("it is listed", || runtime().block_on(walk()).ok())
-}
-
-fn runtime() -> tokio::runtime::Runtime {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 
 fn play(seed: u64) {

@@ -264,9 +264,9 @@ impl<'a> Studio<'a> {
         self.owners[at].finish_saving();
         self.fetch(at);
         self.owners.iter_mut().for_each(|owner| owner.watch = None);
-        let is_unnoted = self.has_watched && super::has_an_unnoted_version(self.cluster);
         let names = super::names(self.cluster, &self.follower);
         self.grantors.restore(self.cluster, &DEVICES);
+        let is_unnoted = self.has_watched && super::has_an_unnoted_version(self.cluster, &DEVICES);
         let share = |options: &str| self.run_share(at, options, |ran| ran.code != 6);
         if is_unnoted {
             eprintln!("  a watch was killed before it had noted its version");
