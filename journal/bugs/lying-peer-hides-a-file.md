@@ -44,6 +44,12 @@ A version of release 0.7 has a fixed root with no index of names. A proof from i
 
 A granted path's own absence can be proven, by [the design with a secret for each share](../proving-absence.md#what-is-left). It was not built. It changes the ledger, every owner's publication and restores, and adds a question to the grantors for each missing frame, so a read of a missing name would fail while they are away. The lie takes an appointed peer that runs a changed program, and every other peer off or lying too. Such a peer can already withhold the file. It can never supply wrong bytes.
 
+## A failed attempt
+
+`grant` refuses a path that matches nothing, so "Try taking every denial of a granted path for a lie" had the client do just that. It passed the expected failure. But where a granted folder really is missing, two honest peers were called corrupt, and the read failed as damage and not as an absent name. That happens after `delegate --reads`, which checks no path, and whenever a later version loses a followed shot. An earlier test of an unproven absence failed too. It was reverted.
+
+The rule would be sound for a pinned capability whose terms said that its issuer had checked the paths. That takes a flag in the ledger, and leaves frames and following capabilities as they are. The design with a secret is still not built.
+
 ## Test
 
 `crates/client/tests/client/listings.rs`: `one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope`, `a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit` and `a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer`.
