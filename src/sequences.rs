@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use countdown_model::words::counted;
 use countdown_model::{FrameKind, Frames, SharePath, escape};
 
 /// Fewest numbered names that are worth folding.
 const MIN_FRAMES: usize = 3;
+/// Most gaps that are spelled out for one sequence.
+const GAPS_SHOWN: usize = 10;
 
 /// One line of a folded listing.
 #[derive(Debug, PartialEq, Eq)]
@@ -85,6 +88,19 @@ impl Sequence<'_> {
     /// How many frames there are.
     pub fn frames(&self) -> usize {
         self.numbers.len()
+    }
+
+    /// Counts the frames, and names the first gaps after the word `lacking`.
+    pub fn remark(&self, lacking: &str) -> String {
+        let mut remark = counted(self.frames() as u64, "frame");
+        let gaps: Vec<String> = self.gaps().collect();
+        if !gaps.is_empty() {
+            remark += &format!(", {lacking} {}", gaps[..gaps.len().min(GAPS_SHOWN)].join(" "));
+        }
+        if gaps.len() > GAPS_SHOWN {
+            remark += &format!(" and {} more", gaps.len() - GAPS_SHOWN);
+        }
+        remark
     }
 
     /// The missing frames, each as `7` or `7-9`.

@@ -20,6 +20,7 @@ SUITES = {
     "old-node": "a job's start on a node that has listed a million files",
     "commands": "the commands and the library, on small and large inputs",
     "versions": "small versions of a large share",
+    "history": "`log` and `diff` in a large share with many versions",
     "writes": "`put`, beside rsync and the disk",
     "portal": "a portal, beside nginx",
     "relays": "laptops behind routers",

@@ -9,12 +9,10 @@ use countdown_model::query::{AuditAction, AuditFilter, AuditRecord};
 use countdown_model::writing::Rights;
 use countdown_model::{CapId, Name, Refusal, escape};
 use futures::{Stream, StreamExt, TryStreamExt};
-use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
-use jiff::{Span, Timestamp};
 use serde_json::{Value, json};
 use tokio::spawn;
 
+use super::version::unix_ms;
 use crate::context::Context;
 use crate::long_list::LongList;
 use crate::output::{brief, counted, number, time, word};
@@ -35,8 +33,11 @@ pub struct Audit {
     #[arg(long, value_name = "NAME")]
     share: Option<Name>,
     /// Only from this time on: an age such as 2h or 7d, or a date such as 2027-01-08T09:00, in UTC
-    #[arg(long, value_name = "TIME", value_parser = since)]
+    #[arg(long, value_name = "TIME", value_parser = unix_ms)]
     since: Option<u64>,
+    /// Also list the mirrors' grants to themselves, as naming a capability or a device does
+    #[arg(long)]
+    mirrors: bool,
 }
 
 /// What the table's last line adds up.
@@ -59,7 +60,9 @@ impl Audit {
         };
         let Self { device, team, share, since, .. } = self;
         let device = device.or(team.as_ref().map(Name::as_team).transpose()?);
-        let filter = AuditFilter { cap, device, share, since_unix_ms: since.unwrap_or(0) };
+        let hides_mirrors = !self.mirrors && cap.is_none() && device.is_none();
+        let since_unix_ms = since.unwrap_or(0);
+        let filter = AuditFilter { cap, device, share, since_unix_ms, hides_mirrors };
         let (pages, mut list) = (client.audit_pages(filter), LongList::start(context.out.json)?);
         if context.out.json {
             let to_json = |record: &_| described(record).to_string();
@@ -116,17 +119,6 @@ impl Totals {
         let reads = reads(self.served, self.forfeited, self.outstanding);
         let count = counted(self.counted.len() as u64, "capability");
         (!self.counted.is_empty()).then(|| format!("in all, under {count}: {reads}"))
-    }
-}
-
-/// Reads the value of `--since`, as milliseconds since 1970.
-fn since(text: &str) -> Result<u64, String> {
-    let date = |_| text.parse::<DateTime>().and_then(|it| TimeZone::UTC.to_timestamp(it));
-    let now = Timestamp::now().to_zoned(TimeZone::UTC);
-    let age = |_| now.checked_sub(text.parse::<Span>()?.abs()).map(|it| it.timestamp());
-    match text.parse::<Timestamp>().or_else(date).or_else(age) {
-        Ok(time) => Ok(time.as_millisecond().max(0) as u64),
-        Err(_) => Err("give an age such as 2h or 7d, or a date such as 2027-01-08T09:00".into()),
     }
 }
 
@@ -198,6 +190,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
             Some(format!("to {}", number(record.units)))
         }
         Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),
+        Tagged | Untagged => Some(format!("version {}", record.units)),
         Revoked => Some(format!("{} outstanding", number(record.units))),
         _ => None,
     };

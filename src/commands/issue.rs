@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::passes::count_for;
 use super::scope::{self, Compare, Contents};
-use super::version::VersionName;
+use super::version::TypedVersion;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, count, small_count};
 use crate::outlet::{self, Unwritten};
@@ -32,10 +32,10 @@ const HOLDERS_AT_ONCE: usize = 64;
 pub struct Grant {
     /// The share
     share: Name,
-    /// A version that a peer still holds: its number, or its hash as `share` printed it
+    /// A version that a peer still holds: its number, its hash, a tag, or a date or an age
     /// [default: the newest]
     #[arg(long, value_name = "N", conflicts_with = "writes")]
-    version: Option<VersionName>,
+    version: Option<TypedVersion>,
     /// Name each new version of the share as it is published, within the same paths and count
     #[arg(long, conflicts_with_all = ["version", "writes"])]
     follow: bool,
@@ -153,7 +153,7 @@ impl Grant {
                 .await;
         }
         let root = match &self.version {
-            Some(name) => Some(name.resolve(&client, &self.share).await?),
+            Some(name) => Some(name.resolve(&client, &self.share, context.out).await?),
             None => None,
         };
         let granted = match root {

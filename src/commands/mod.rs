@@ -10,6 +10,7 @@ mod devices;
 mod gateway;
 mod get;
 mod grantor;
+mod history;
 mod inspect;
 mod invitations;
 mod issue;
@@ -35,6 +36,7 @@ mod receive;
 mod relay;
 mod remove;
 mod restore;
+mod revert;
 mod revoke;
 mod roster;
 mod run;
@@ -46,6 +48,7 @@ mod shares;
 mod spelling;
 mod status;
 mod submit;
+mod tag;
 mod team;
 mod top;
 mod trim;
@@ -102,7 +105,15 @@ pub enum Command {
     Shares(shares::Shares),
     /// List a share's versions, with the mirrors and grants of each
     Versions(shares::Versions),
-    /// Delete old versions that no live capability names, on mirrors too
+    /// List the versions that changed some paths, with their writers and messages
+    Log(history::Log),
+    /// List what differs between two versions, and who changed it
+    Diff(history::Diff),
+    /// Name a version, which keeps it from every prune, or list the tags
+    Tag(tag::Tag),
+    /// Publish a version in which some paths are as an earlier version had them
+    Revert(revert::Revert),
+    /// Delete old versions that no tag or live capability names, on mirrors too
     Prune(prune::Prune),
     /// End a share, and delete its mirrors' copies. The shared folder is not touched
     Unshare(prune::Unshare),
@@ -256,6 +267,10 @@ impl Command {
             Self::Share(command) => command.run(context).await,
             Self::Shares(command) => command.run(context).await,
             Self::Versions(command) => command.run(context).await,
+            Self::Log(command) => command.run(context).await,
+            Self::Diff(command) => command.run(context).await,
+            Self::Tag(command) => command.run(context).await,
+            Self::Revert(command) => command.run(context).await,
             Self::Prune(command) => command.run(context).await,
             Self::Unshare(command) => command.run(context).await,
             Self::Owners(command) => command.run(context).await,
@@ -310,6 +325,9 @@ impl Command {
                 | Self::Invitations(invitations::Invitations { cancel: None, .. })
                 | Self::Shares(_)
                 | Self::Versions(_)
+                | Self::Log(_)
+                | Self::Diff(_)
+                | Self::Tag(tag::Tag { name: None, .. })
                 | Self::Mirror(mirror::MirrorCommand::List { .. })
                 | Self::Grantor(grantor::GrantorCommand::Keys(_))
                 | Self::Ls(_)

@@ -1,4 +1,4 @@
-//! Names the capabilities that keep a version, for a command that the version stands in the way of.
+//! Names the tags and capabilities that keep a version, for a command that the version stands in the way of.
 
 use std::collections::HashSet;
 
@@ -17,6 +17,14 @@ pub async fn note_capabilities(client: &Client, share: &Name, roots: &[Hash], ou
     }
     let access = client.access(share.clone(), Scope::everything(), usize::MAX).await;
     let (roots, all) = (HashSet::<_>::from_iter(roots), access.unwrap_or_default().capabilities);
+    for tag in client.tags(share.clone()).await.unwrap_or_default() {
+        let (name, root) = (tag.name, tag.version.root);
+        if roots.contains(&root) {
+            out.note(format_args!(
+                "version {root:.16} is tagged; `countdown tag {share} {name} --delete` ends that"
+            ));
+        }
+    }
     let pinned = all.iter().filter_map(|it| Some((it, it.keeps.filter(|it| roots.contains(it))?)));
     let pinned = Vec::from_iter(pinned);
     for (cap, root) in pinned.iter().take(NAMED) {

@@ -9,6 +9,7 @@ use countdown_mirror::{
     ShareRecords, Wanted, ask_for_missing_manifests, ask_what_is_set_aside, describe_other_groups,
     fetched_folder, find_other_groups, in_stores, other_groups_folders, wait_for_copies,
 };
+use countdown_model::history::VersionName;
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::query::{KeptVersion, ShareView};
@@ -19,19 +20,24 @@ use indicatif::HumanBytes;
 use serde_json::json;
 
 use super::revoke::describe;
+use super::version::{dated, unix_ms};
 use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::shown;
-use crate::output::{Output, counted};
+use crate::output::{Output, counted, time};
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("kept").required(true).multiple(true))]
 pub struct Prune {
     /// The share
     share: Name,
-    /// How many of the newest versions to keep, besides those that a live capability names
-    #[arg(long, value_name = "N")]
+    /// How many of the newest versions to keep, besides those that a tag or a live capability names
+    #[arg(long, value_name = "N", group = "kept")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MISSED_VERSIONS as u64))]
-    keep: u64,
+    keep: Option<u64>,
+    /// Keep each version that was the newest at some time within this age, such as 7d, or since a date
+    #[arg(long, value_name = "AGE", group = "kept", value_parser = unix_ms)]
+    keep_within: Option<u64>,
     /// List the versions that would go, and delete nothing
     #[arg(long)]
     dry_run: bool,
@@ -44,7 +50,7 @@ pub struct Prune {
 pub struct Unshare {
     /// The share
     share: Name,
-    /// Revoke its live capabilities, rather than refuse
+    /// Revoke its live capabilities and delete its tags, rather than refuse
     #[arg(long)]
     revoke: bool,
     /// Go ahead even if the mirrors have the only copy
@@ -58,57 +64,90 @@ impl Prune {
         let (share, kept) =
             tokio::try_join!(client.share(name.clone()), client.kept_versions(name.clone()))?;
         let number = |kept: &KeptVersion| kept.view.map(|view| view.number);
-        let deletion = Deletion::Prune { keep: self.keep };
+        let cut = self.cut(&client, &share, context.out).await?;
         let (staying, going): (Vec<&KeptVersion>, Vec<_>) =
-            kept.iter().partition(|kept| deletion.keeps(kept, share.number));
+            kept.iter().partition(|kept| cut.deletion.keeps(kept, cut.as_of));
         if self.dry_run && share.unconfirmed.is_some() {
             let why =
                 format!("`{name}` was not shared since the restore, so nothing can be pruned");
             bail!(Refusal::Unavailable(why));
         }
         if self.dry_run {
-            self.clear(context, &client, &share).await?;
+            self.clear(context, &client, &share, cut).await?;
             let mut going: Vec<u64> = going.into_iter().filter_map(number).collect();
             going.sort_unstable();
             let lines = going.iter().map(|number| format!("would delete version {number}"));
             let total = format!("would keep {}", counted(staying.len() as u64, "version"));
-            let value = json!({"share": name, "kept": staying.len(), "would_delete": going});
+            let value = json!({"share": name, "kept": staying.len(), "kept_from": cut.oldest(), "would_delete": going});
             return context.out.lines(&value, lines.chain([total]));
         }
-        let freed = self.delete(context, &client, &share).await?.unless_withheld()?;
+        let freed = self.delete(context, &client, &share, cut).await?.unless_withheld()?;
         if !share.ancestors.is_empty() {
             note_other_groups_copies(&client, &name, context.out).await;
         }
         let kept = client.kept_versions(name.clone()).await?.len() as u64;
         let text = format!("pruned {name} to {}; {freed}", counted(kept, "version"));
-        let value = json!({"share": name, "kept": kept, "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
+        let value = json!({"share": name, "kept": kept, "kept_from": cut.oldest(), "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
         context.out.result(&value, text)
     }
 
-    /// Every try counts back from `share`, so the versions that are published meanwhile all stay.
+    /// A time only chooses a version, here and once. The group is then asked by that one's number.
+    async fn cut(&self, client: &Client, share: &ShareView, out: Output) -> Result<Cut> {
+        let counted =
+            Cut { deletion: Deletion::Prune { keep: self.keep.unwrap_or(1) }, as_of: share.number };
+        let Some(since) = self.keep_within.filter(|_| !share.ended) else { return Ok(counted) };
+        let oldest = match client.choose(share.name.clone(), VersionName::At(since)).await {
+            Ok(chosen) => {
+                out.note(format_args!(
+                    "at {}, the newest was {}; it and all later ones stay",
+                    time(since),
+                    dated(chosen)
+                ));
+                chosen.number
+            }
+            Err(Refusal::NoSuchName(_)) => {
+                out.note(format_args!(
+                    "no version is known to be from before {}, so all stay",
+                    time(since)
+                ));
+                1
+            }
+            Err(refusal) => bail!(refusal),
+        };
+        Ok(Cut { deletion: Deletion::Prune { keep: 1 }, as_of: oldest.min(counted.oldest()) })
+    }
+
     async fn clear(
         &self,
         context: &Context,
         client: &Client,
         share: &ShareView,
+        cut: Cut,
     ) -> Result<Cleared> {
-        let (deletion, mut tries) =
-            (Deletion::Prune { keep: self.keep }, Tries::new(client, share));
+        let mut tries = Tries::new(client, share);
         if self.last_copy {
-            return Ok(Cleared::to_take_last_copy(share.name.clone(), deletion));
+            return Ok(
+                Cleared::to_take_last_copy(share.name.clone(), cut.deletion).as_of(cut.as_of)
+            );
         }
         loop {
-            match clear_once_copied(context, client, share, deletion).await {
+            match clear_once_copied(context, client, share, cut).await {
                 Err(Refusal::BadInput(_)) if tries.has_another().await? => {}
                 cleared => return Ok(cleared?),
             }
         }
     }
 
-    async fn delete(&self, context: &Context, client: &Client, share: &ShareView) -> Result<Freed> {
+    async fn delete(
+        &self,
+        context: &Context,
+        client: &Client,
+        share: &ShareView,
+        cut: Cut,
+    ) -> Result<Freed> {
         let (name, mut tries, mut bytes) = (&share.name, Tries::new(client, share), 0);
         loop {
-            let cleared = self.clear(context, client, share).await?;
+            let cleared = self.clear(context, client, share, cut).await?;
             client.delete(&cleared).await?;
             let caches = client.on_demand_mirrors(name.clone()).await?;
             on_demand::refresh(client, name, &caches, "free its disk", context.out).await;
@@ -123,6 +162,21 @@ impl Prune {
                 return Ok(Freed { bytes, ..freed });
             }
         }
+    }
+}
+
+/// Every try counts back from the version numbered `as_of`, so those that are published meanwhile all stay.
+#[derive(Clone, Copy)]
+struct Cut {
+    deletion: Deletion,
+    as_of: u64,
+}
+
+impl Cut {
+    /// The number of the first version that stays for its age.
+    fn oldest(self) -> u64 {
+        let Deletion::Prune { keep } = self.deletion else { return self.as_of };
+        self.as_of.saturating_sub(keep) + 1
     }
 }
 
@@ -220,10 +274,10 @@ async fn clear_once_copied(
     context: &Context,
     client: &Client,
     share: &ShareView,
-    prune: Deletion,
+    cut: Cut,
 ) -> Result<Cleared, Refusal> {
     let _waiting = context.out.waiting("looking for another copy");
-    let clear = || client.clear_as_of(share.name.clone(), prune, share.number);
+    let clear = || client.clear_as_of(share.name.clone(), cut.deletion, cut.as_of);
     let is_copying = |it: &Appointment| {
         let has_failed =
             it.report.as_ref().is_some_and(|it| matches!(it.state, CopyState::Failed(_)));

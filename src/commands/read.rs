@@ -12,11 +12,8 @@ use tokio::task::block_in_place;
 
 use crate::context::Context;
 use crate::outlet::{Stream, Unwritten};
-use crate::output::{counted, table};
+use crate::output::table;
 use crate::sequences::{Row, fold};
-
-/// Most gaps that are spelled out for one sequence.
-const GAPS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Ls {
@@ -121,14 +118,7 @@ fn folded(entries: &[Entry]) -> Vec<String> {
     let files = fold(files).into_iter().map(|row| match row {
         Row::File { name, bytes } => vec![escape(name).into(), HumanBytes(bytes).to_string()],
         Row::Sequence(sequence) => {
-            let mut remark = counted(sequence.frames() as u64, "frame");
-            let gaps: Vec<String> = sequence.gaps().collect();
-            if !gaps.is_empty() {
-                remark += &format!(", missing {}", gaps[..gaps.len().min(GAPS_SHOWN)].join(" "));
-            }
-            if gaps.len() > GAPS_SHOWN {
-                remark += &format!(" and {} more", gaps.len() - GAPS_SHOWN);
-            }
+            let remark = sequence.remark("missing");
             vec![sequence.to_string(), HumanBytes(sequence.bytes).to_string(), remark]
         }
     });

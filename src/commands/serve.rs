@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
 use countdown_content::{Library, PieceCache};
+use countdown_history::Historian;
 use countdown_host::OwnThread;
 use countdown_mirror::Replicator;
 use countdown_model::Refusal;
@@ -131,6 +132,7 @@ impl Serve {
         };
 
         let receiver = start_receiver(context, &peer, &client, &library);
+        let historian = Historian::new(client.clone(), library.clone(), peer.till());
         let serving = async {
             if let Some(Err(error)) = listening.map(|it| context.home.save(daemon::PEER_FILE, &it))
             {
@@ -173,7 +175,7 @@ impl Serve {
                 never = receiver.run() => match never {},
                 () = mirror => Ok(()),
                 () = on_demand.run() => Ok(()),
-                () = answer_owners(&peer, &replicator, &receiver) => Ok(()),
+                () = answer_callers(&peer, &replicator, &receiver, &historian) => Ok(()),
                 () = standby.run(&group), if ways.relayed => Ok(()),
                 () = scrapes.answer(page, health) => Ok(()),
             }
@@ -229,9 +231,15 @@ fn start_receiver(
     )
 }
 
-async fn answer_owners(peer: &Peer, replicator: &Replicator, receiver: &Arc<Receiver>) {
+async fn answer_callers(
+    peer: &Peer,
+    replicator: &Replicator,
+    receiver: &Arc<Receiver>,
+    historian: &Arc<Historian>,
+) {
     let mut callers = peer.callers().expect("nothing else takes them");
     let callers = futures::stream::poll_fn(|context| callers.poll_recv(context));
+    let callers = callers.filter_map(|it| std::future::ready(historian.clone().take_call(it)));
     let callers = callers.filter_map(|it| receiver.clone().take_call(it));
     replicator.answer(callers.map(|it: Caller| (it.connection, it.share, it.request))).await;
 }

@@ -132,6 +132,7 @@ impl Versions {
                 "bytes": kept.view.map(|view| view.version.bytes),
                 "mirrors": kept.mirrors,
                 "grants": kept.grants,
+                "tagged": kept.is_tagged,
                 "published_unix_ms": kept.published.as_ref().map(|it| it.unix_ms),
                 "publisher": kept.published.as_ref().map(|it| &it.by),
             })

@@ -1,70 +1,116 @@
-//! How a user names one version of a share.
+//! How a user names one version of a share, and a time.
 
-use std::cmp::Reverse;
 use std::str::FromStr;
 
 use countdown_client::Client;
+use countdown_model::history::{Chosen, VersionName};
 use countdown_model::query::VersionView;
 use countdown_model::{Hash, Name, Refusal};
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp};
 
-/// Shorter text is a number, although it could be the start of a hash.
-const SHORTEST_HASH: usize = 8;
+use crate::output::{Output, time};
+
 /// Most versions that a refusal offers.
 const LISTED: usize = 10;
 
+/// A version, as it was typed.
 #[derive(Clone)]
-pub enum VersionName {
-    Number(u64),
-    /// The start of its root hash.
-    Hash(String),
-}
+pub struct TypedVersion(pub VersionName);
 
-impl FromStr for VersionName {
+impl FromStr for TypedVersion {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        if text.len() >= SHORTEST_HASH && text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
-            return Ok(Self::Hash(text.to_ascii_lowercase()));
-        }
-        text.parse().ok().filter(|number| *number > 0).map(Self::Number).ok_or_else(|| {
-            format!("give a number from 1, or at least {SHORTEST_HASH} digits of the hash")
+        let name = if VersionName::is_a_hash(text) {
+            Some(VersionName::Hash(text.to_ascii_lowercase()))
+        } else if text.bytes().all(|it| it.is_ascii_digit()) {
+            text.parse().ok().filter(|number| *number > 0).map(VersionName::Number)
+        } else if text.starts_with(|it: char| it.is_ascii_digit()) {
+            unix_ms(text).ok().map(VersionName::At)
+        } else {
+            text.parse().ok().map(VersionName::Tag)
+        };
+        name.map(Self).ok_or_else(|| {
+            "give a number from 1, a tag, at least 8 digits of the hash, a date such as \
+             2027-01-08T09:00, or an age such as 2h"
+                .into()
         })
     }
 }
 
-impl VersionName {
-    /// Its root hash, if a peer holds it.
-    pub async fn resolve(&self, client: &Client, share: &Name) -> Result<Hash, Refusal> {
-        let mut versions = client.versions(share.clone()).await?;
-        // That is one page, and lacks a number whose files a mirror has under another, as after a revert.
-        if self.find(&versions).is_err() {
-            let kept = client.kept_versions(share.clone()).await?;
-            versions.extend(kept.iter().filter(|it| it.mirrors > 0).filter_map(|it| it.view));
-            versions.sort_by_key(|it| Reverse(it.number));
-            versions.dedup_by_key(|it| it.number);
-        }
-        self.find(&versions)
+impl TypedVersion {
+    /// For an owner. It says which version a date stands for.
+    pub async fn choose(
+        &self,
+        client: &Client,
+        share: &Name,
+        out: Output,
+    ) -> Result<Chosen, Refusal> {
+        let chosen = client.choose(share.clone(), self.0.clone()).await?;
+        self.tell(chosen, out);
+        Ok(chosen)
     }
 
-    /// `versions` begins with the newest.
-    fn find(&self, versions: &[VersionView]) -> Result<Hash, Refusal> {
-        let is_named = |view: &&VersionView| match self {
-            Self::Number(number) => view.number == *number,
-            Self::Hash(start) => view.version.root.to_string().starts_with(start),
-        };
-        let mut roots = versions.iter().filter(is_named).map(|view| view.version.root);
-        match roots.next() {
-            Some(root) if roots.all(|other| other == root) => Ok(root),
-            Some(_) => Err(Refusal::BadInput("several versions start so; type more".into())),
-            None => {
-                let each = |it: &VersionView| format!("{} ({:.16})", it.number, it.version.root);
-                let known = versions.iter().take(LISTED).map(each).collect::<Vec<_>>().join(", ");
-                let more =
-                    if versions.len() > LISTED { ", or see `countdown versions`" } else { "" };
-                Err(Refusal::NoSuchName(format!(
-                    "that version is not the newest, and no peer holds it; choose from {known}{more}"
-                )))
-            }
+    pub fn tell(&self, chosen: Chosen, out: Output) {
+        if let VersionName::At(unix_ms) = self.0 {
+            out.note(format_args!("at {}, the newest was {}", time(unix_ms), dated(chosen)));
         }
+    }
+
+    /// Its root hash, if a peer holds it.
+    pub async fn resolve(
+        &self,
+        client: &Client,
+        share: &Name,
+        out: Output,
+    ) -> Result<Hash, Refusal> {
+        let held = client.versions(share.clone()).await?;
+        let root = match self.choose(client, share, out).await {
+            Ok(chosen) => Some(chosen.root),
+            Err(Refusal::NoSuchName(_))
+                if matches!(self.0, VersionName::Number(_) | VersionName::Hash(_)) =>
+            {
+                None
+            }
+            Err(refusal) => return Err(refusal),
+        };
+        let is_named = |it: &VersionView| match (root, &self.0) {
+            (Some(root), _) => it.version.root == root,
+            // A mirror may still hold a version whose record has expired.
+            (None, VersionName::Hash(start)) => it.version.root.to_string().starts_with(start),
+            (None, name) => *name == VersionName::Number(it.number),
+        };
+        let mut found = held.iter().copied().find(is_named);
+        // That is only one page.
+        if found.is_none() {
+            let kept = client.kept_versions(share.clone()).await?;
+            found = kept.iter().filter(|it| it.mirrors > 0).filter_map(|it| it.view).find(is_named);
+        }
+        found.map(|it| it.version.root).ok_or_else(|| {
+            let each = |it: &VersionView| format!("{} ({:.16})", it.number, it.version.root);
+            let known = held.iter().take(LISTED).map(each).collect::<Vec<_>>().join(", ");
+            let more = if held.len() > LISTED { ", or see `countdown versions`" } else { "" };
+            Refusal::NoSuchName(format!(
+                "that version is not the newest, and no peer holds it; choose from {known}{more}"
+            ))
+        })
+    }
+}
+
+/// `version 12, of 2027-01-08T09:00:00Z`.
+pub fn dated(Chosen { number, unix_ms, .. }: Chosen) -> String {
+    format!("version {number}{}", unix_ms.map_or(String::new(), |it| format!(", of {}", time(it))))
+}
+
+/// Reads an age, or a date that is in UTC unless it has an offset, as milliseconds since 1970.
+pub fn unix_ms(text: &str) -> Result<u64, String> {
+    let date = |_| text.parse::<DateTime>().and_then(|it| TimeZone::UTC.to_timestamp(it));
+    let now = Timestamp::now().to_zoned(TimeZone::UTC);
+    let age = |_| now.checked_sub(text.parse::<Span>()?.abs()).map(|it| it.timestamp());
+    match text.parse::<Timestamp>().or_else(date).or_else(age) {
+        Ok(time) => Ok(time.as_millisecond().max(0) as u64),
+        Err(_) => Err("give an age such as 2h or 7d, or a date such as 2027-01-08T09:00".into()),
     }
 }

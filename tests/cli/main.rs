@@ -23,6 +23,7 @@ mod frozen_disk;
 mod full_disk;
 mod gateway;
 mod guides;
+mod history;
 mod hosts;
 mod job_folders;
 mod lifetimes;

@@ -6,6 +6,7 @@ mod later_work;
 mod moving_over;
 mod rehearsals;
 mod sharing_again;
+mod tags;
 mod taking_up;
 mod withdrawals;
 

@@ -943,6 +943,8 @@ fn pass_the_bound_on_traces(owner: &Device) {
         let basis = client.basis(share.clone()).await.unwrap();
         for first in (0..TRACES_BY_DEVICE).step_by(TRACES_PER_CALL) {
             let announcement = countdown_client::Announcement {
+                touched: Default::default(),
+                reverts_to: None,
                 share: share.clone(),
                 basis: basis.clone(),
                 version,

@@ -5,8 +5,8 @@ use countdown_model::{Name, ShareId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// Bounds the ledger. It holds about 70,000 deliveries of a farm.
-const BYTES_PER_SHARE: u64 = 8 << 20;
+/// Bounds the ledger. It holds about 200,000 deliveries of artists.
+const BYTES_PER_SHARE: u64 = 32 << 20;
 /// About what one delivery takes beside its texts.
 const BYTES_PER_DELIVERY: usize = 80;
 
@@ -50,7 +50,10 @@ impl Authors {
 fn bytes_of(deliveries: &[Authored]) -> u64 {
     let texts =
         |(name, it): &Authored| name.as_str().len() + it.within.as_str().len() + it.message.len();
-    deliveries.iter().map(|it| (BYTES_PER_DELIVERY + texts(it)) as u64).sum()
+    deliveries
+        .iter()
+        .map(|it| (BYTES_PER_DELIVERY + texts(it) + size_of_val(&*it.1.marks)) as u64)
+        .sum()
 }
 
 #[cfg(test)]
@@ -64,12 +67,13 @@ mod tests {
         let delivery = Delivery {
             cap: CapId([1; 8]),
             within: SharePath::root(),
+            marks: Vec::new(),
             message: "m".repeat(4_096),
             name: None,
         };
         let (one, mut authors) = (vec![("ann".parse().unwrap(), delivery)], Authors::default());
         [0, 2].into_iter().for_each(|share| authors.add(share, 1, one.clone()));
-        (1..=3_000).for_each(|number| authors.add(1, number, one.clone()));
+        (1..=9_000).for_each(|number| authors.add(1, number, one.clone()));
         let counts = [(0, 1), (1, 900), (1, 1_100), (2, 1)].map(|it| authors.of(it.0, it.1).len());
         assert_eq!(counts, [1, 0, 1, 1]);
     }

@@ -6,6 +6,7 @@
 pub mod ancestors;
 pub mod audit;
 pub mod authors;
+pub mod changes;
 pub mod consents;
 pub mod copies;
 pub mod delivery_names;
@@ -36,6 +37,7 @@ pub mod role_chains;
 pub mod roles;
 pub mod scopes;
 pub mod shares;
+pub mod tags;
 pub mod teams;
 pub mod top_ups;
 pub mod trail_index;

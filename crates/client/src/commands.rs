@@ -7,6 +7,7 @@ use std::time::Duration;
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestName, Version};
 use countdown_model::excludes::{Basis, ShareExcludes};
 use countdown_model::following::NEWEST;
+use countdown_model::history::Touched;
 use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
 use countdown_model::mirror::{CopyReport, Finding};
 use countdown_model::query::Reach;
@@ -43,6 +44,38 @@ pub struct Announcement {
     pub has_only_part: bool,
     /// The traces of files that the version replaces or deletes. The group takes the first 4,096.
     pub replaced: Vec<u64>,
+    /// The default is always safe, and makes a log slower.
+    pub touched: Touched,
+    /// The number of the version to which it puts paths back.
+    pub reverts_to: Option<u64>,
+}
+
+impl Announcement {
+    fn into_command(self, deliveries: Vec<Delivery>) -> Command {
+        let Self {
+            share,
+            basis,
+            version,
+            excludes,
+            has_only_part,
+            mut replaced,
+            touched,
+            reverts_to,
+        } = self;
+        replaced.truncate(TRACES_PER_CALL);
+        let commit = Commit {
+            share,
+            basis,
+            version,
+            excludes,
+            has_only_part,
+            replaced,
+            touched,
+            reverts_to,
+            deliveries,
+        };
+        Command::Commit(commit.into())
+    }
 }
 
 impl Client {
@@ -87,22 +120,23 @@ impl Client {
         version: Version,
         excludes: ShareExcludes,
     ) -> Result<ShareId, Refusal> {
-        let (has_only_part, replaced) = (false, Vec::new());
-        self.announce(Announcement { share, basis, version, excludes, has_only_part, replaced })
-            .await
+        let (has_only_part, replaced, touched, reverts_to) = Default::default();
+        self.announce(Announcement {
+            share,
+            basis,
+            version,
+            excludes,
+            has_only_part,
+            replaced,
+            touched,
+            reverts_to,
+        })
+        .await
     }
 
     /// Like [`Self::publish_on`], also for a device that lacks some of the version's files.
     pub async fn announce(&self, announcement: Announcement) -> Result<ShareId, Refusal> {
-        let Announcement { share, basis, version, excludes, has_only_part, replaced } =
-            announcement;
-        let (basis, excludes) = (basis.into(), excludes.into());
-        let replaced = replaced.into_iter().take(TRACES_PER_CALL).collect();
-        self.publishing(
-            None,
-            Command::PublishChanges { share, basis, version, excludes, has_only_part, replaced },
-        )
-        .await
+        self.publishing(None, announcement.into_command(Vec::new())).await
     }
 
     /// See [`Command::TakeUp`].
@@ -122,12 +156,7 @@ impl Client {
         announcement: Announcement,
         deliveries: Vec<Delivery>,
     ) -> Result<ShareId, Refusal> {
-        let Announcement { share, basis, version, excludes, has_only_part, mut replaced } =
-            announcement;
-        replaced.truncate(TRACES_PER_CALL);
-        let commit =
-            Commit { share, basis, version, excludes, has_only_part, replaced, deliveries };
-        self.publishing(Some(name), Command::Commit(commit.into())).await
+        self.publishing(Some(name), announcement.into_command(deliveries)).await
     }
 
     /// Gives the group traces of withdrawn files, each with the number of the version that withdrew it.

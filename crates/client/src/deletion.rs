@@ -19,7 +19,7 @@ use crate::Client;
 /// What an owner asks to have deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deletion {
-    /// All but the newest `keep` versions and those that a live capability names.
+    /// All but the newest `keep` versions and those that a tag or a live capability names.
     Prune { keep: u64 },
     /// The whole share. Without `revoke`, it is refused while a grant is live.
     Unshare { revoke: bool },
@@ -41,7 +41,9 @@ impl Deletion {
     /// Whether it leaves `version` of a share whose newest version has the number `newest`.
     pub fn keeps(self, version: &KeptVersion, newest: u64) -> bool {
         let Self::Prune { keep } = self else { return false };
-        version.grants > 0 || version.view.is_some_and(|it| it.number.saturating_add(keep) > newest)
+        version.grants > 0
+            || version.is_tagged
+            || version.view.is_some_and(|it| it.number.saturating_add(keep) > newest)
     }
 }
 
@@ -53,6 +55,11 @@ impl Cleared {
             Deletion::Unshare { .. } => Leave::Everything,
         };
         Self { share, deletion, as_of: u64::MAX, leave, keepers: Vec::new() }
+    }
+
+    /// The same for a prune that counts back from the version numbered `as_of`, and leaves all later ones.
+    pub fn as_of(self, as_of: u64) -> Self {
+        Self { as_of, ..self }
     }
 
     /// What devices may delete on the strength of it.

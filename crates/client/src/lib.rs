@@ -38,6 +38,7 @@ mod fetcher;
 mod fixed_file;
 mod following;
 mod handles;
+mod history;
 mod invitation;
 mod joint;
 mod listed;
@@ -91,6 +92,7 @@ pub use listed::Listed;
 pub use names::Meant;
 pub use options::{Exchange, Observer, Options};
 pub use pages::{FileOrPage, FolderPage, PageCursor, Reached};
+pub use peers::escaped;
 pub use pipeline::{
     BlockReader, Evicted, Loan, OpenFile, PURGE_INTERVAL, count_with_parts, purge_unused_blocks,
 };

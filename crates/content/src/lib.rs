@@ -63,9 +63,9 @@ pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified, find_entry};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
-    Adopted, Catalog, DEFAULT_SETTLE, Files, Hashes, LeftOut, Library, LibraryError, Loss,
-    Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, STORES, STORES_MARK, Survey, Unshareable,
-    Watched, Whence, Written, has_stores, mark_of_path, object_path, originals_in,
+    Adopted, Catalog, DEFAULT_SETTLE, Difference, Files, Hashes, LeftOut, Library, LibraryError,
+    Loss, Mirrored, Next, OBJECTS, OldFiles, Pass, Problem, Progress, STORES, STORES_MARK, Survey,
+    Unshareable, Watched, Whence, Written, has_stores, mark_of_path, object_path, originals_in,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "8e1056a80b51cfd043e88bd3d3876f235e4c5451c2b761d7165f8bd713c0c0b0",
+        "d6bd1dc64058e8ba66005864491bb24b9c196c911d6c06f46adc27eb3b032ebb",
         "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

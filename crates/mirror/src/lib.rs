@@ -31,6 +31,7 @@ mod permits;
 mod plan;
 mod records;
 mod replicator;
+mod reverting;
 mod scrub;
 mod store;
 #[cfg(test)]
@@ -64,6 +65,7 @@ pub use offers::{OtherOffers, SilentMirrors, offer};
 pub use other_groups::{describe_other_groups, in_stores, other_groups_folders};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
+pub use reverting::{fetch_manifest, held_by_no_peer};
 pub use store::{fetched_folder, is_a_mirrors_own};
 pub use unheld::held_nowhere;
 pub use upkeep::{ask_for_missing_manifests, ask_what_is_held, verify_former_copy};

@@ -26,7 +26,18 @@ pub(crate) async fn ask_mirrors(
     root: Hash,
     earlier: Option<Earlier>,
 ) -> Option<Manifest> {
-    for holder in client.manifest_holders(share.clone()).await.ok()? {
+    let holders = client.manifest_holders(share.clone()).await.ok()?;
+    ask_peers(client, holders, (share, root), earlier).await
+}
+
+/// The manifest of the version `root`, from the first of `holders` that gives it.
+pub(crate) async fn ask_peers(
+    client: &Client,
+    holders: Vec<Endpoint>,
+    (share, root): (&Name, Hash),
+    earlier: Option<Earlier>,
+) -> Option<Manifest> {
+    for holder in holders {
         let Ok(mut connection) = dial(client, Some(&holder)).await else { continue };
         if call(&mut connection, share, Upkeep::Manifest(root)).await == Ok(FromMirror::Stored)
             && let copy = ManifestCopy::new(root, earlier.clone())

@@ -203,15 +203,16 @@ async fn offer_to(
 }
 
 impl Replicator {
-    /// Gives another mirror the manifest of the newest version, which any mirror may copy.
+    /// Gives another mirror the manifest of the newest version, which any mirror may copy, or an owner any.
     pub(crate) async fn pass_on(
         &self,
         connection: &mut Connection,
-        name: Name,
-        root: Hash,
+        (name, root): (Name, Hash),
+        is_for_an_owner: bool,
     ) -> Result<(), Refusal> {
         let share = self.client.share(name).await?;
-        if share.ended || share.newest.root != root || !self.has_version(share.id, root).await {
+        let may_have = is_for_an_owner || share.newest.root == root;
+        if share.ended || !may_have || !self.has_version(share.id, root).await {
             return Err(Refusal::NotHere);
         }
         let exchange = async {

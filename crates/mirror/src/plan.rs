@@ -259,6 +259,7 @@ mod tests {
             published: None,
             grants: 1,
             has_holders,
+            is_tagged: false,
             mirrors: 0,
             is_lost: false,
         };

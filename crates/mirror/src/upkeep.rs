@@ -137,8 +137,8 @@ impl Replicator {
             Upkeep::Offer(root) if is_owner => {
                 self.take_offer(connection, name, root).await.map(|()| FromMirror::Stored)
             }
-            Upkeep::Manifest(root) if is_mirror => {
-                self.pass_on(connection, name, root).await.map(|()| FromMirror::Stored)
+            Upkeep::Manifest(root) if is_mirror || is_owner => {
+                self.pass_on(connection, (name, root), is_owner).await.map(|()| FromMirror::Stored)
             }
             Upkeep::Withdrawals(root) if is_owner || is_mirror => self
                 .give_withdrawals(connection, (name, share), root)

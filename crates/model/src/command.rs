@@ -207,7 +207,8 @@ pub enum Command {
     /// `Ok`. An owner tells a restored group of a version that it published after the backup, which
     /// becomes the newest. Only until the share is published again.
     TakeUp { share: Name, later: Box<crate::lineage::Published>, has_only_part: bool },
-    /// `Published`. Like `PublishChanges`, by a receiver. Refused once any delivery's capability is revoked.
+    /// `Published`. Like `PublishChanges`, and records what made the version. Only a receiver may name
+    /// deliveries, and is refused once the capability of any is revoked.
     Commit(Box<crate::writing::Commit>),
     /// `Ok`. The caller has a store of this share from before a restore. The share's owners then see it
     /// among the devices, and can ask it. It gains no right.
@@ -234,6 +235,10 @@ pub enum Command {
     OpenWindows { cap: CapId },
     /// `Settled`. Tells whether the caller's delivery with this name is published. If not, it never will be.
     SettleDelivery(crate::writing::DeliveryName),
+    /// `Ok`. An owner names the version with this number and root, which then stays until the tag goes.
+    Tag { share: Name, tag: Name, number: u64, root: Hash },
+    /// `Ok`. For the share's owners.
+    Untag { share: Name, tag: Name },
 }
 
 impl Command {

@@ -13,6 +13,7 @@ pub mod excludes;
 pub mod fetching;
 pub mod following;
 pub mod group;
+pub mod history;
 pub mod limits;
 pub mod lineage;
 pub mod merge;
@@ -48,6 +49,7 @@ mod routes;
 mod scope;
 mod sorted_frames;
 mod spelled;
+mod touched;
 mod version;
 
 pub use backoff::Backoff;

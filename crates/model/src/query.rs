@@ -142,6 +142,12 @@ pub enum Query {
     /// `Suspects`: the latest versions that may have changed `path`, newest first, as far as a following
     /// capability can read back. Each has the root of the version before it, and who made it. For owners.
     Suspects { share: Name, path: SharePath },
+    /// `Tags`. For the share's owners and administrators.
+    Tags(Name),
+    /// `Chosen`. For an owner, and for a full copy on behalf of an owner or a holder.
+    Choose { share: Name, asker: crate::history::Asker, name: crate::history::VersionName },
+    /// `History`. For the same.
+    History(Box<crate::history::Search>),
 }
 
 impl Query {
@@ -219,6 +225,9 @@ pub enum Answer {
     Grants(Vec<CapId>),
     TeamSize(Option<u32>),
     Suspects(Vec<(Hash, Vec<Name>)>),
+    Tags(Vec<crate::history::Tag>),
+    Chosen(crate::history::Chosen),
+    History(Page<crate::history::Found>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -410,7 +419,7 @@ pub struct VersionView {
     pub version: Version,
 }
 
-/// A version that is recent, that a mirror holds, or that a live capability names.
+/// A version that is recent, that a mirror holds, or that a tag or a live capability names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptVersion {
     pub root: Hash,
@@ -420,8 +429,9 @@ pub struct KeptVersion {
     pub published: Option<Publication>,
     /// The live capabilities that name it and do not take it from a parent, mirrors' own included.
     pub grants: u64,
-    /// Whether one of those pins it for a holder, and is not a mirror's own.
+    /// Whether it has a tag, or one of those pins it for a holder and is not a mirror's own.
     pub has_holders: bool,
+    pub is_tagged: bool,
     /// The mirrors that hold their paths of it.
     pub mirrors: u64,
     /// Whether there are none, and a mirror that should hold it has reported that it lacks a part.
@@ -563,6 +573,8 @@ pub struct AuditFilter {
     pub share: Option<Name>,
     /// The earliest [`AuditRecord::at_unix_ms`].
     pub since_unix_ms: u64,
+    /// Leaves out what mirrors have done with their grants to themselves.
+    pub hides_mirrors: bool,
 }
 
 impl AuditFilter {
@@ -638,6 +650,11 @@ pub enum AuditAction {
     WindowsAdded,
     /// The holder made a child of its capability into one of those.
     WindowOpened,
+    /// `units` are the version's number.
+    Tagged,
+    Untagged,
+    /// A mirror's grant to itself, for copying. It is only stored, and a record shows it as `Granted`.
+    GrantedCopy,
 }
 
 /// Why a peer is not told the root of a version.

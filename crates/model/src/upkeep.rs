@@ -23,8 +23,8 @@ pub enum Upkeep {
     /// An owner passes on what its own check has just found. It is for the request that
     /// [`crate::mirror::Appointment::asked`] names.
     Permit { asked: u64, leave: Leave },
-    /// A mirror asks for the manifest of the newest version, which has this root. After
-    /// [`FromMirror::Stored`] the two change places, and go on as in an offer.
+    /// A mirror asks for the manifest of the newest version, which has this root, or an owner for any
+    /// version's. After [`FromMirror::Stored`] the two change places, and go on as in an offer.
     Manifest(Hash),
     /// Has the publisher hash the earlier versions that it holds from its time as a mirror, and tell the
     /// ledger. For owners, administrators and the publisher itself.
@@ -64,6 +64,8 @@ pub enum Upkeep {
     /// An owner or an administrator asks an owner where the links on `paths` last led in these versions, of
     /// which the latest comes first.
     FormerLinks { roots: Vec<Hash>, paths: Scope },
+    /// An owner or a holder asks any full copy what the share's versions have changed.
+    History(Box<crate::history::Question>),
 }
 
 /// What a device had of a share last.
@@ -222,6 +224,7 @@ pub enum FromMirror {
     Shares(Vec<Name>),
     LastWork(Box<LastWork>),
     Targets(Option<Scope>),
+    History(Box<crate::history::Told>),
 }
 
 /// What a device keeps of a share, and no command deletes. Each is named as in its `HOME/mirrors`.

@@ -24,6 +24,8 @@ pub const RECEIVED_SCOPE_BYTES: usize = 16 << 10;
 
 /// Most deliveries in one version.
 pub const DELIVERIES_PER_VERSION: usize = 512;
+/// Most [marks](Delivery::marks) of one delivery.
+pub const MARKS: usize = 256;
 
 /// What a write capability may do within its paths. Neither gives a right to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ pub struct Receiving {
     pub scope: Scope,
 }
 
-/// A version that a receiver has made of deliveries. All but those are as in
+/// A share's next version. The fields up to `replaced` are as in
 /// [`PublishChanges`](crate::command::Command::PublishChanges).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
@@ -67,6 +69,9 @@ pub struct Commit {
     pub excludes: ShareExcludes,
     pub has_only_part: bool,
     pub replaced: Vec<u64>,
+    pub touched: crate::history::Touched,
+    /// The number of the version to which it puts paths back.
+    pub reverts_to: Option<u64>,
     pub deliveries: Vec<Delivery>,
 }
 
@@ -76,6 +81,9 @@ pub struct Delivery {
     pub cap: CapId,
     /// The deepest path that is, or lies above, all of its paths.
     pub within: SharePath,
+    /// The [`mark`] of each of its paths, if `within` does not tell them from another writer's in the same
+    /// version. None if it has over [`MARKS`].
+    pub marks: Vec<u32>,
     pub message: String,
     pub name: Option<DeliveryName>,
 }
@@ -84,6 +92,12 @@ pub struct Delivery {
 /// once, and [tells the writer](crate::command::Command::SettleDelivery) whether it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeliveryName(pub u64);
+
+/// Stands for `path` among the few of one version.
+pub fn mark(path: &SharePath) -> u32 {
+    let hash = blake3::hash(path.as_str().as_bytes());
+    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
+}
 
 /// The refusal of a read under a write capability.
 pub fn only_writes() -> Refusal {

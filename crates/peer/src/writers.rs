@@ -7,7 +7,7 @@ use countdown_budget::{Leaf, Taken, Unit};
 use countdown_model::read::FromPeer;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{self, Rights};
-use countdown_model::{CapId, Refusal, delivery};
+use countdown_model::{CapId, DeviceId, Refusal, delivery};
 use countdown_wire::{Connection, async_trait};
 use futures::future::BoxFuture;
 
@@ -63,6 +63,43 @@ impl Permit {
     /// The operation has had its effect.
     pub fn spend(mut self) {
         self.unit.take().into_iter().for_each(|unit| self.units.spend(unit));
+    }
+}
+
+/// Charges holders for what the peer answers outside their sessions.
+#[derive(Clone)]
+pub struct Till(pub(crate) Arc<dyn Units>);
+
+/// The unit for a holder's only operation. The leaf's spare units go back with it.
+#[must_use]
+pub struct Ticket {
+    permit: Option<Permit>,
+    leaf: Leaf,
+    units: Arc<dyn Units>,
+}
+
+impl Till {
+    /// Waits for a unit of `cap`, as a read by `reader` does.
+    pub async fn take(&self, cap: CapId, reader: DeviceId) -> Result<(Terms, Ticket), Refusal> {
+        let mut ticket = Ticket { permit: None, leaf: Leaf { cap, reader }, units: self.0.clone() };
+        let unit = self.0.take(ticket.leaf).await?;
+        let terms = unit.terms().clone();
+        ticket.permit = Some(Permit { unit: Some(unit), units: self.0.clone() });
+        Ok((terms, ticket))
+    }
+}
+
+impl Ticket {
+    /// See [`Permit::spend`].
+    pub fn spend(mut self) {
+        self.permit.take().into_iter().for_each(Permit::spend);
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.permit = None;
+        self.units.release(self.leaf);
     }
 }
 

@@ -42,8 +42,17 @@ impl Share {
         let basis = Basis { newest: start.newest().map(|it| it.root), ..start.basis.clone() };
         let excludes = start.rules.published.clone();
         let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
-        let announcement =
-            Announcement { share: name.clone(), basis, version, excludes, has_only_part, replaced };
+        let touched = block_in_place(|| start.touched_by(library, name, version));
+        let announcement = Announcement {
+            share: name.clone(),
+            basis,
+            version,
+            excludes,
+            has_only_part,
+            replaced,
+            touched,
+            reverts_to: None,
+        };
         let intend =
             |batch: &Batch| block_in_place(|| batch.intend(&proposal(shared).merge.changes));
         let request = delivered.map(intend).transpose()?;

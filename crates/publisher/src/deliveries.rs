@@ -185,7 +185,7 @@ impl Publisher for InTurn {
 }
 
 impl Share {
-    fn of_deliveries(name: &Name, folder: &Path, paths: &[SharePath]) -> Self {
+    pub(super) fn of_deliveries(name: &Name, folder: &Path, paths: &[SharePath]) -> Self {
         Self {
             folder: folder.into(),
             name: name.clone(),

@@ -1,8 +1,9 @@
 //! The share as a publication finds it.
 
-use countdown_content::Catalog;
+use countdown_content::{Catalog, Library};
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
+use countdown_model::history::Touched;
 use countdown_model::lineage::Published;
 use countdown_model::query::{DeviceView, ShareView};
 use countdown_model::{GroupId, Name, Scope};
@@ -53,6 +54,13 @@ impl Start {
             excludes: self.rules.published.clone(),
             resumed: self.share.as_ref().map_or(0, |it| if it.ended { number } else { it.resumed }),
         }
+    }
+
+    /// The paths at which `version` differs from the newest. It knows nothing unless both can be read.
+    pub fn touched_by(&self, library: &Library, name: &Name, version: Version) -> Touched {
+        let newest = self.live().and(self.catalog.as_ref());
+        let touched = |newest| library.unbound_catalog(name, version.root)?.touched_since(newest);
+        newest.and_then(|it| touched(it).ok()).unwrap_or_default()
     }
 
     pub fn has_new_rules(&self) -> bool {

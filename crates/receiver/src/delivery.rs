@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use countdown_model::delivery::{Action, Replace};
-use countdown_model::writing::DeliveryName;
+use countdown_model::writing::{self, DeliveryName};
 use countdown_model::{Refusal, SharePath};
 use tokio::sync::oneshot;
 
@@ -121,6 +121,13 @@ impl Delivery {
             }
         }
         common
+    }
+
+    /// See [`writing::Delivery::marks`]. It lies `within` one of the `places` of its version's deliveries.
+    pub fn marks(&self, within: &SharePath, places: &[SharePath]) -> Vec<u32> {
+        let mut near = places.iter().filter(|it| it.is_within(within) || within.is_within(it));
+        let needs_them = near.nth(1).is_some() && self.changes.len() <= writing::MARKS;
+        self.paths().take_while(|_| needs_them).map(writing::mark).collect()
     }
 }
 

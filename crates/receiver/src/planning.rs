@@ -262,18 +262,23 @@ impl Plan {
 /// `None` if they need nothing of the share.
 pub fn batch_of(store: &Arc<Store>, group: &[Planned]) -> Option<Batch> {
     let wanted = group.iter().flat_map(|it| &it.plan.wanted);
+    let deliveries = group.iter().map(|it| &it.ready.delivery);
+    let places = Vec::from_iter(deliveries.map(|it| it.within()));
     let for_the_group =
-        |Planned { ready: Ready { delivery, .. }, plan }: &Planned| writing::Delivery {
-            cap: delivery.sender.writer.cap,
-            within: delivery.within(),
-            message: delivery.message.clone(),
-            // A repeat that changes nothing passes, also if the group has its name already.
-            name: delivery.name.filter(|_| !plan.steps.is_empty()),
+        |(Planned { ready: Ready { delivery, .. }, plan }, within): (&Planned, &SharePath)| {
+            writing::Delivery {
+                cap: delivery.sender.writer.cap,
+                within: within.clone(),
+                marks: delivery.marks(within, &places),
+                message: delivery.message.clone(),
+                // A repeat that changes nothing passes, also if the group has its name already.
+                name: delivery.name.filter(|_| !plan.steps.is_empty()),
+            }
         };
     Some(Batch {
         overlay: Overlay::new(wanted.clone().map(|it| (it.path.clone(), it.source.clone())))?
             .into(),
-        deliveries: group.iter().map(for_the_group).collect(),
+        deliveries: group.iter().zip(&places).map(for_the_group).collect(),
         wanted: wanted.map(|it| (it.path.path().clone(), it.terms)).collect(),
         store: store.clone(),
         id: rand::random(),

@@ -26,6 +26,11 @@ impl Area {
                 None => doomed.push(file),
             }
         }
+        // They may be the only copy of such a version's files.
+        let tags = client.tags(self.share.clone()).await.map_err(io::Error::other)?;
+        if tags.iter().any(|it| it.mirrors == 0) {
+            doomed.clear();
+        }
         doomed.extend(self.abandoned(client, staged).await);
         // An earlier release's unconfirmed retake may yet have to make way for one of those.
         if Log::open(&self.dir)?.notes().old_notes().next().is_none() {

@@ -31,7 +31,7 @@ fn two_artists_go_through_a_day() {
     if !rustix::process::geteuid().is_root() {
         return skip("root");
     }
-    let cluster = Cluster::with(0, 0);
+    let cluster = Cluster::with(1, 0);
     ["ana", "ben"].into_iter().for_each(|it| admit(&cluster, it));
     cluster.stop("admin");
     for path in ["sh010/comp.nk", "sh010/take.mov", "sh020/comp.nk", "sh030/comp.nk"] {
@@ -63,17 +63,25 @@ fn two_artists_go_through_a_day() {
     let guide = include_str!("../../../docs/guides/two-artists.md");
     let blocks =
         Vec::from_iter(guide.split("```sh\n").skip(1).map(|it| it.split_once("```").unwrap().0));
-    let people = ["admin", "ana", "ben", "ana", "ben", "admin"];
+    let people = ["admin", "ana", "ben", "ana", "ben", "admin", "admin", "ana", "admin", "ana"];
     assert_eq!(blocks.len(), people.len());
-    people.into_iter().zip(blocks).for_each(|(person, block)| run(person, block));
-
     let script = "sh010/comp.nk\nerode 2\nblur 1\ngrain 0.3\n";
+    for (person, block) in people.into_iter().zip(blocks) {
+        run(person, block);
+        if block.contains("countdown revoke") {
+            assert_eq!(text(&cluster, "admin/show/shots/sh010/comp.nk"), script);
+        }
+    }
+
     let conflict = "`ana` has changed `shots/sh010/comp.nk`";
     let evening =
         [script, "fix the edge", "this is the one", "add grain", "revoked 2 capabilities"];
     assert_says(&printed, &["1 renamed", conflict, "exit code 2"]);
     assert_says(&printed, &evening);
-    assert_eq!(text(&cluster, "admin/show/shots/sh010/comp.nk"), script);
+    let next_day = ["ben  [client-review]  add grain", "ana  tidy up", "1 change from version 5"];
+    assert_says(&printed, &next_day);
+    assert_says(&printed, &["published version 7 of show: 1 path as in version 5", "all stay"]);
+    assert_eq!(text(&cluster, "ana/show/shots/sh010/comp.nk"), script);
     for folder in ["admin", "ana", "ben"].map(|it| cluster.path(it).join("show/shots/sh010")) {
         assert!(folder.join("final.mov").exists() && !folder.join("take.mov").exists());
     }

@@ -54,7 +54,7 @@ fn a_mirror_shows_its_hits_counts_as_no_copy_and_deletes_all_when_it_is_removed(
     let version = admin.json("versions reel")[0].take();
     assert_eq!((&version["mirrors"], &version["grants"]), (&json!(0), &json!(1)));
     assert_eq!(peer.json("caps"), json!([]));
-    let audit = admin.ok("audit");
+    let audit = admin.ok("audit --mirrors");
     assert!(audit.contains("appointed_on_demand") && audit.contains("granted_fetches"), "{audit}");
     admin.await_any_mirrors("share reel --name reel");
 

@@ -8,6 +8,7 @@ mod check;
 pub(crate) mod choice;
 mod copies;
 pub(crate) mod copy;
+mod differences;
 pub(crate) mod disk;
 pub(crate) mod error;
 pub(crate) mod finished;
@@ -48,6 +49,7 @@ use countdown_model::{Hash, Name, ShareId};
 
 pub use self::adopting::Whence;
 pub use self::catalog::Catalog;
+pub use self::differences::{Difference, Next};
 pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::finished::{DEFAULT_SETTLE, Watched, Written};
 pub use self::inventory::{Hashes, OBJECTS, object_path};

@@ -123,7 +123,7 @@ impl Ledger {
     /// The first of its renewals, if `slot` is a member's leaf or a link, and otherwise `slot`. The
     /// member's programs and the portal carry on under a renewal, with the files that they have open.
     /// A further window is as old as its parent for the same reason.
-    fn first_held(&self, slot: Slot) -> Slot {
+    pub(crate) fn first_held(&self, slot: Slot) -> Slot {
         let slot = self.widened_by(slot).unwrap_or(slot);
         let first = || self.caps.slot(self.renewals.place(self.caps.id(slot)).0).ok();
         let is_link = self.links.label(self.caps.id(slot)).is_some();

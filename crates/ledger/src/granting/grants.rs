@@ -85,8 +85,7 @@ impl Ledger {
     /// A publisher serves the earlier versions that holders pin, though the ledger knows of no copy.
     fn is_pinned_earlier(&self, share: ShareId, root: Hash) -> bool {
         let others = [self.shares[share].newest.root, NEWEST, ANY_LIVE, CREATES, OVERWRITES];
-        (!others.contains(&root) && !self.replays_format7())
-            && self.caps.is_granted_to_holders(share, root)
+        (!others.contains(&root) && !self.replays_format7()) && self.is_pinned(share, root)
     }
 
     /// For a capability that takes only `root` from its edition, and makes no use of the date.
@@ -142,8 +141,7 @@ impl Ledger {
     fn granted_to_copy(&self, by: DeviceRef, name: &Name, root: Hash) -> Option<(ShareId, Scope)> {
         let share = self.shares.named(name).ok().filter(|_| !self.replays_format6())?;
         let scope = self.shares.appointment(share, by)?;
-        (root != NEWEST && self.caps.is_granted_to_holders(share, root))
-            .then(|| (share, scope.clone()))
+        (root != NEWEST && self.is_pinned(share, root)).then(|| (share, scope.clone()))
     }
 
     /// A publisher fetches the files that another owner waits for, from a recent version. As an owner it

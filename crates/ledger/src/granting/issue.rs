@@ -97,7 +97,9 @@ impl Ledger {
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),
             ..Cap::default()
         };
-        self.issue_to_all(call, AuditAction::Granted, model, issue.reads, holders)
+        let is_marked = for_mirror && !self.replays_format8() && holders == [call.by];
+        let action = if is_marked { AuditAction::GrantedCopy } else { AuditAction::Granted };
+        self.issue_to_all(call, action, model, issue.reads, holders)
     }
 
     pub(crate) fn delegate(

@@ -264,7 +264,8 @@ impl Ledger {
         let versions = own.versions.iter().inspect(|_| *looked_at += 1);
         // Its own damaged ones too, as most of their files may be nowhere else.
         let alone = versions.filter(|it| !is_elsewhere(it.version.root));
-        let ranked = alone.map(|it| (self.caps.live_grants(share, it.version.root) > 0, it.number));
+        let is_named = |root| self.caps.live_grants(share, root) > 0 || self.tags.has(share, root);
+        let ranked = alone.map(|it| (is_named(it.version.root), it.number));
         ranked.max().map(|(_, number)| number)
     }
 

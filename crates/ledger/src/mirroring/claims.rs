@@ -47,7 +47,7 @@ impl Ledger {
         Ok(rest.zip([after].into_iter().chain(repeat(None))).find_map(page))
     }
 
-    /// Looks at a page of the granted roots past `after`. The newest version is left out.
+    /// Looks at a page of the pinned roots past `after`. The newest version is left out.
     pub(crate) fn lacked(
         &self,
         by: DeviceRef,
@@ -63,8 +63,7 @@ impl Ledger {
         let share = appointment.share_id;
         let full_copies =
             Vec::from_iter(self.own_copies(share, peer).filter(|it| it.scope == appointment.scope));
-        let granted = self.caps.granted_roots(share, after).filter(|(_, for_mirror)| !for_mirror);
-        let granted = Vec::from_iter(granted.map(|(root, _)| root).take(PAGE_ROWS));
+        let granted = self.pinned_roots(share, after, PAGE_ROWS);
         let lack = |&root: &Hash| {
             let is_damaged = self.is_damaged(share, peer, root);
             let is_held = !is_damaged && full_copies.iter().any(|it| it.has(root));
@@ -141,10 +140,13 @@ impl Ledger {
         }
     }
 
-    /// Only a recent version, or one that a mirror holds, still has a number and a size.
+    /// Only a recent or tagged version, or one that a mirror holds, still has a number and a size.
     fn edition_with_root(&self, share: ShareId, root: Hash) -> Edition {
         let recent = self.recent_editions(share).find(|it| it.version.root == root);
-        recent.or_else(|| self.held_edition(share, root)).unwrap_or(Edition {
+        let mut tagged = self.tags.of(share).map(|(_, it)| it.edition);
+        let tagged =
+            || self.tags.has(share, root).then(|| tagged.find(|it| it.version.root == root))?;
+        recent.or_else(|| self.held_edition(share, root)).or_else(tagged).unwrap_or(Edition {
             number: UNNUMBERED,
             version: Version { root, files: 0, bytes: 0 },
             ..self.newest_edition(share)

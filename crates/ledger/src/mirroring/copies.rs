@@ -212,7 +212,7 @@ impl Ledger {
         };
         let spared = self.spared.0.get(&share).into_iter().flatten().filter(|(number, it)| {
             number + MISSED_VERSIONS as u64 >= newest.version_number
-                && self.caps.is_granted_to_holders(share, it.root)
+                && self.is_pinned(share, it.root)
         });
         let numbers = newest.version_number.saturating_sub(replaced.len() as u64)..;
         let all = spared.copied().chain(numbers.zip(replaced.iter().copied()));

@@ -25,9 +25,11 @@ impl Ledger {
         let keeps_narrower = !self.replays_format5();
         let has_expired = |edition: &Edition| expired > 0 && edition.number <= expired;
         let spares_granted = !self.replays_format6();
+        let tags = self.tags.clone();
         let expire = |copy: &mut MirrorCopy, caps: &Caps| {
-            let is_granted = |it: &Edition| caps.is_granted_to_holders(share, it.version.root);
-            copy.versions.drop_oldest(has_expired, |it| spares_granted && is_granted(it));
+            let is_granted = |root| spares_granted && caps.is_granted_to_holders(share, root);
+            let is_pinned = |root| is_granted(root) || tags.has(share, root);
+            copy.versions.drop_oldest(has_expired, |it| is_pinned(it.version.root));
         };
         let empty = || MirrorCopy { scope: scope.clone(), versions: Editions::default() };
         let copy = self.held.0.entry((share, peer)).or_insert_with(empty);

@@ -120,11 +120,10 @@ impl Ledger {
     fn count_mentions(&mut self, row: &Row) {
         use AuditAction::*;
         let passes =
-            matches!(row.action, Joined | Removed | Destroyed | Drew | Granted | Delegated)
-                || matches!(
-                    row.action,
-                    Renewed | Revoked | ToppedUp | TakenBack | Allowed | Denied
-                )
+            matches!(
+                row.action,
+                Joined | Removed | Destroyed | Drew | Granted | GrantedCopy | Delegated
+            ) || matches!(row.action, Renewed | Revoked | ToppedUp | TakenBack | Allowed | Denied)
                 || matches!(row.action, LeavesAdded | LeavesTakenBack | LimitedConnections)
                 || matches!(row.action, WindowsAdded | WindowOpened)
                 || matches!(row.action, AppointedOnDemand | GrantedFetches | Dismissed | ShutOut);

@@ -1,10 +1,11 @@
-//! Publishes writers' deliveries, while their capabilities live.
+//! Publishes a version with what made it. Writers' deliveries are published only while their capabilities live.
 
 use std::collections::BTreeSet;
 
 use countdown_catalogue::authors::Authored;
 use countdown_model::command::Done;
 use countdown_model::delivery::require_short_message;
+use countdown_model::history::{Cause, Touched};
 use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery, DeliveryName};
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath};
 use countdown_tables::DeviceRef;
@@ -18,33 +19,50 @@ const SUSPECTS: usize = 100;
 impl Ledger {
     /// A revocation and a commit have their order in the log, so nothing is published after its writer's end.
     pub(crate) fn commit(&mut self, call: &mut Call, commit: &Commit) -> Result<Done, Refusal> {
-        let Commit { share: name, basis, version, excludes, has_only_part, replaced, deliveries } =
-            commit;
-        if deliveries.len() > DELIVERIES_PER_VERSION {
-            return Err(Refusal::over_limit("deliveries in a version", DELIVERIES_PER_VERSION));
+        let Commit { share: name, basis, version, excludes, replaced, deliveries, .. } = commit;
+        if !commit.touched.is_within_limits() {
+            return Err(Refusal::over_limit("paths in a version's filter", Touched::MOST_PATHS));
         }
-        let share = self.owned_share(call.by, name, "publish a version of it")?;
-        if !self.receivers.0.contains_key(&(share, call.by)) {
-            return Err(Refusal::NotHere);
-        }
-        let authors = deliveries.iter().map(|it| self.with_author(share, it));
-        let authors = authors.collect::<Result<_, _>>()?;
+        let authors = self.authors_of_deliveries(call.by, name, deliveries)?;
         let names = self.unused_names(deliveries)?;
-        let done = self.publish_changes(
-            call,
-            name,
-            basis,
-            (*version, *has_only_part),
-            excludes,
-            replaced,
-        )?;
-        if basis.newest != Some(version.root) {
-            self.authors.add(share, self.newest_number(share), authors);
+        let before = self.shares.named(name).map_or(0, |share| self.newest_number(share));
+        let made = (*version, commit.has_only_part);
+        let done = self.publish_changes(call, name, basis, made, excludes, replaced)?;
+        let share = self.shares.named(name)?;
+        let number = self.newest_number(share);
+        if let Some(it) =
+            self.changes.versions.get_mut(&(share, number)).filter(|_| number > before)
+        {
+            it.touched = commit.touched.clone();
+            it.cause = commit.reverts_to.map_or(Cause::Shared, Cause::RevertedTo);
+            if !authors.is_empty() {
+                it.cause = Cause::Delivered;
+                self.authors.add(share, number, authors);
+            }
         }
         for (writer, name) in names {
             self.delivery_names.add(writer, name, true);
         }
         Ok(done)
+    }
+
+    fn authors_of_deliveries(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        deliveries: &[Delivery],
+    ) -> Result<Vec<Authored>, Refusal> {
+        if deliveries.is_empty() {
+            return Ok(Vec::new());
+        }
+        if deliveries.len() > DELIVERIES_PER_VERSION {
+            return Err(Refusal::over_limit("deliveries in a version", DELIVERIES_PER_VERSION));
+        }
+        let share = self.owned_share(by, name, "publish a version of it")?;
+        if !self.receivers.0.contains_key(&(share, by)) {
+            return Err(Refusal::NotHere);
+        }
+        deliveries.iter().map(|it| self.with_author(share, it)).collect()
     }
 
     /// A delivery goes on after its writer has died, so the answer also bars one that is still on its way.

@@ -9,6 +9,7 @@ pub(crate) mod pruning;
 pub(crate) mod publications;
 pub(crate) mod replacements;
 pub(crate) mod shares;
+pub(crate) mod tags;
 pub(crate) mod taking_up;
 pub(crate) mod versions;
 pub(crate) mod watches;

@@ -51,14 +51,17 @@ impl Ledger {
                 || (is_dismissed && !ledger.replays_format7())
                 || recent.contains(&it.version.root)
                 || ledger.caps.live_grants(share, it.version.root) > 0
+                || ledger.tags.has(share, it.version.root)
         });
+        if !self.replays_format8() {
+            let oldest = self.changes.pruned_before.entry(share).or_default();
+            *oldest = (newest + 1).saturating_sub(keep).max(*oldest);
+        }
         if !self.replays_format6() {
             self.spared.0.remove(&share);
         } else if !self.replays_format5() {
             let mut spared = self.replaced_since(share, 0);
-            spared.retain(|(number, it)| {
-                number + keep < newest && self.caps.is_granted_to_holders(share, it.root)
-            });
+            spared.retain(|(number, it)| number + keep < newest && self.is_pinned(share, it.root));
             self.spared.0.remove(&share);
             self.spared.0.extend((!spared.is_empty()).then_some((share, spared)));
         }
@@ -93,6 +96,12 @@ impl Ledger {
                  first, or add --revoke"
             )));
         }
+        if !revoke && self.tags.count(share) > 0 {
+            return Err(Refusal::BadInput(format!(
+                "`{name}` has tags (see `countdown tag {name}`); delete them first, or add --revoke"
+            )));
+        }
+        self.tags.remove_all(share);
         self.pruning.ended.insert(share);
         // The revocation below takes their units back.
         self.end_receivers(call, share);
@@ -139,6 +148,7 @@ impl Ledger {
             self.retain_held(share, |_, _, _| false);
             self.spared.0.remove(&share);
             self.copies.keep_replaced(share, 0);
+            self.tags.remove_all(share);
         }
     }
 
@@ -163,6 +173,7 @@ impl Ledger {
         let following = self.caps.live_grants(share, NEWEST);
         let held = self.held_after(share, after).take(PAGE_ROWS);
         let mut editions = Vec::from_iter(held.chain(self.recent_editions(share)));
+        editions.extend(self.tags.of(share).map(|(_, it)| it.edition));
         editions.sort_by_key(|it| it.number);
         for Edition { number, version, .. } in editions {
             let view = (number != UNNUMBERED).then_some(VersionView { number, version });
@@ -175,7 +186,8 @@ impl Ledger {
             published: view.and_then(|view| self.publication(share, view.number)),
             grants: self.caps.live_grants(share, root)
                 + if root == self.shares[share].newest.root { following } else { 0 },
-            has_holders: self.caps.is_granted_to_holders(share, root),
+            has_holders: self.is_pinned(share, root),
+            is_tagged: self.tags.has(share, root),
             mirrors: self.mirrors_holding(share, root),
             is_lost: self.is_lost(share, root),
         };

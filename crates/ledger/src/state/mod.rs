@@ -10,6 +10,7 @@ pub mod stopped;
 use countdown_catalogue::ancestors::Ancestors;
 use countdown_catalogue::audit::{Trail, WriteRows};
 use countdown_catalogue::authors::Authors;
+use countdown_catalogue::changes::Changes;
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::copies::{Copies, SparedVersions};
 use countdown_catalogue::delivery_names::DeliveryNames;
@@ -35,6 +36,7 @@ use countdown_catalogue::role_chains::RoleChains;
 use countdown_catalogue::roles::{Roles, TiedGrants};
 use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
+use countdown_catalogue::tags::Tags;
 use countdown_catalogue::teams::Teams;
 use countdown_catalogue::top_ups::{AddedLeaves, Debts, TopUps};
 use countdown_catalogue::trail_index::TrailIndex;
@@ -100,6 +102,8 @@ ledger_of_parts! {
     28 => publications: Publications,
     114 => authors: Authors,
     152 => delivery_names: DeliveryNames,
+    160 => changes: Changes,
+    161 => tags: Tags,
     25 => following: Following,
     27 => excludes: Excludes,
     50 => replacements: Replacements,

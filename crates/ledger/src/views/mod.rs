@@ -2,6 +2,7 @@
 
 pub(crate) mod admissions;
 pub(crate) mod cap_views;
+pub(crate) mod history;
 pub(crate) mod listings;
 pub(crate) mod on_demand;
 pub(crate) mod routes;

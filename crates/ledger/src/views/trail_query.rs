@@ -30,6 +30,7 @@ struct Search<'a> {
     joined: Option<DeviceRef>,
     share: Option<ShareId>,
     since_unix_ms: u64,
+    hides_mirrors: bool,
     looked_at: Cell<usize>,
 }
 
@@ -41,7 +42,7 @@ impl Ledger {
         filter: &AuditFilter,
         cursor: u64,
     ) -> Result<Page<AuditRecord>, Refusal> {
-        let AuditFilter { cap, ref device, ref share, since_unix_ms } = *filter;
+        let AuditFilter { cap, ref device, ref share, since_unix_ms, hides_mirrors } = *filter;
         // The trail also has the ids of the groups that this one was restored from.
         if cap.is_some_and(|id| self.caps.find(id) == Found::NeverIssued && self.link(id).is_none())
         {
@@ -55,6 +56,7 @@ impl Ledger {
             joined: device.as_ref().and_then(|name| self.devices.holder_named(name).ok()),
             share: share.as_ref().map(|name| self.shares.named(name)).transpose()?,
             since_unix_ms,
+            hides_mirrors,
             looked_at: Cell::new(0),
         };
         // Nothing was derived from a capability before its issue.
@@ -93,6 +95,17 @@ impl Ledger {
         Some(bearer.map_or_else(|| name.clone(), |it| self.name_in_trail(it)))
     }
 
+    /// Whether `row` tells what a mirror has done with a grant to itself. Releases up to 0.7 did not mark
+    /// such a grant, so only its record shows that, for as long as it has one.
+    fn is_a_mirrors_own(&self, row: &Row) -> bool {
+        use AuditAction::{GrantedCopy, GrantedFetches};
+        let Some((id, issue)) = row.cap.filter(|_| row.device == Some(row.by)) else {
+            return false;
+        };
+        self.audit.row(issue).is_some_and(|it| matches!(it.action, GrantedCopy | GrantedFetches))
+            || self.caps.slot(id).is_ok_and(|slot| self.caps[slot].for_mirror)
+    }
+
     fn author(&self, number: u64, row: &Row) -> Option<DeviceRef> {
         (!self.unlogged.of_upgrade.contains(&number)).then_some(row.by)
     }
@@ -117,7 +130,10 @@ impl Ledger {
             position: row.position,
             at_unix_ms: row.at_unix_ms,
             by: self.author(number, row).map(name),
-            action: row.action,
+            action: match row.action {
+                AuditAction::GrantedCopy => AuditAction::Granted,
+                action => action,
+            },
             device: row.device.map(name).or(invitee),
             team: team.or_else(|| self.team_name_of(row.device?)),
             peer,
@@ -155,6 +171,9 @@ impl Search<'_> {
     /// own clock, so the rows are not in the order of their times.
     fn records(&self, number: u64, row: &Row) -> [Option<AuditRecord>; 2] {
         if self.share.is_some_and(|share| row.share != Some(share)) || !self.shows(number, row) {
+            return [None, None];
+        }
+        if self.hides_mirrors && self.ledger.is_a_mirrors_own(row) {
             return [None, None];
         }
         let is_recent = row.at_unix_ms >= self.since_unix_ms;

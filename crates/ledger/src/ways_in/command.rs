@@ -182,6 +182,10 @@ impl Ledger {
             Command::DelegateEdit { parent, issue, writes, pooled } => {
                 self.delegate_edit(call, *parent, (issue, *writes), *pooled)
             }
+            Command::Tag { share, tag, number, root } => {
+                self.tag(call, share, tag, (*number, *root))
+            }
+            Command::Untag { share, tag } => self.untag(call, share, tag),
             Command::Commit(commit) => self.commit(call, commit),
             Command::SettleDelivery(name) => Ok(self.settle_delivery(call.by, *name)),
             Command::Receive { share, scope } => self.receive(call, share, scope.as_ref()),

@@ -103,6 +103,7 @@ impl Ledger {
 
     fn enter_format9(&mut self) {
         self.index_unrecorded_top_ups();
+        self.index_changes();
         (0..self.shares.count()).for_each(|share| self.pass_on_charges(share, None));
     }
 

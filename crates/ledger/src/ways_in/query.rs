@@ -38,6 +38,11 @@ impl Ledger {
                 Answer::Authors(self.authors_of(by, share, *number)?)
             }
             Query::Suspects { share, path } => Answer::Suspects(self.suspects(by, share, path)?),
+            Query::Tags(share) => Answer::Tags(self.tags_of(by, share)?),
+            Query::Choose { share, asker, name } => {
+                Answer::Chosen(self.choose_version(by, share, *asker, name)?)
+            }
+            Query::History(search) => Answer::History(self.search_history(by, search)?),
             Query::Basis(name) => Answer::Basis(self.basis(by, name)?),
             Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
             Query::KeptVersions { share, after } => {

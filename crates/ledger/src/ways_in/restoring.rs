@@ -153,6 +153,10 @@ impl Ledger {
         ledger.relays = self.relays.clone();
         ledger.copies = self.copies.restored(&self.shares);
         ledger.pruning.ended = self.pruning.ended.clone();
+        (ledger.changes, ledger.tags) = (self.changes.clone(), self.tags.clone());
+        if self.replays_format8() {
+            ledger.index_changes();
+        }
         ledger.index_mirrors();
         let untrusted = self.devices.numbers(0).filter(|it| !trusted(&self.devices[*it].name));
         ledger.take_rights(&BTreeSet::from_iter(untrusted));

@@ -88,6 +88,9 @@ impl Ledger {
             (Command::Commit(it), _) if NO_ROOTS.contains(&it.version.root) => {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }
+            (Command::Commit(it), _) => {
+                self.shares.lookalikes.require_distinct(&it.share, "share", &ORDERS)
+            }
             (Command::GrantCopy { share, .. }, _) => {
                 self.require_room_on_mirrors(share, &[self.devices[by].name.clone()])
             }

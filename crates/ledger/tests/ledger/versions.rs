@@ -1,11 +1,13 @@
 //! How long a version can be granted, and what is recorded of its publication.
 
 use countdown_ledger::{Ledger, Request};
-use countdown_model::Hash;
 use countdown_model::command::{Command, Done, RequestId, Version};
+use countdown_model::following::NEWEST;
+use countdown_model::history::{Asker, Search, VersionName};
 use countdown_model::limits::{FOLLOWED_VERSIONS, KEPT_DAYS, PAGE_ROWS};
 use countdown_model::mirror::CopyState;
 use countdown_model::query::{Answer, KeptVersion, Query};
+use countdown_model::{Hash, Refusal, SharePath};
 
 use crate::copies::report;
 use crate::world::{World, bytes, issue, key, name};
@@ -101,4 +103,72 @@ fn a_mirror_holds_a_granted_version_past_its_time_and_that_holds_up_no_other() {
     show.publish(10, DAY_MS);
     show.publish(2 * FOLLOWED_VERSIONS, (2 + KEPT_DAYS) * DAY_MS);
     assert!(show.can_grant(2) && !show.can_grant(3) && !show.can_grant(11));
+}
+
+impl Show {
+    fn choose(&self, name: VersionName) -> Result<u64, Refusal> {
+        let (share, asker) =
+            (crate::world::name("reel"), Asker { device: key("owner"), cap: None });
+        match self.ledger.query(asker.device, &Query::Choose { share, asker, name })? {
+            Answer::Chosen(chosen) => Ok(chosen.number),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_tagged_version_never_expires_and_keeps_its_number() {
+    let mut show = Show::new();
+    show.publish(3, DAY_MS);
+    let (share, tag) = (name("reel"), name("review"));
+    let command = Command::Tag { share, tag: tag.clone(), number: 2, root: root(2) };
+    assert_eq!(show.ask("ann", DAY_MS, command.clone()), None);
+    show.ask("owner", DAY_MS, command).unwrap();
+    show.publish(2 * FOLLOWED_VERSIONS, (2 + KEPT_DAYS) * DAY_MS);
+    show.ledger = Ledger::read_from(&bytes(&show.ledger)[..]).unwrap();
+    assert_eq!(
+        [VersionName::Tag(tag), VersionName::Number(2)].map(|it| show.choose(it)),
+        [Ok(2), Ok(2)]
+    );
+    assert!(show.choose(VersionName::Number(3)).is_err());
+    assert_eq!([2, 3].map(|it| show.can_grant(it)), [true, false]);
+    // A prune must not take the forgotten versions for older than that.
+    assert!(matches!(show.choose(VersionName::At(DAY_MS - 1)), Err(Refusal::BadInput(_))));
+}
+
+#[test]
+fn a_date_chooses_the_version_before_the_first_later_one_though_a_clock_went_back() {
+    let mut show = Show::new();
+    [100, 300, 200, 400].into_iter().for_each(|at| show.publish(1, at));
+    let chosen = [99, 100, 250, 300, 999].map(|it| show.choose(VersionName::At(it)).unwrap());
+    assert_eq!(chosen, [1, 2, 2, 4, 5]);
+}
+
+#[test]
+fn only_an_owner_or_a_full_copy_may_search_and_a_holder_only_since_its_grant() {
+    let mut show = Show::new();
+    show.publish(2, 0);
+    let grant =
+        Command::GrantVersion { share: name("reel"), root: NEWEST, issue: issue(&["ann"], 1) };
+    let Some(Done::Issued(caps)) = show.ask("owner", 0, grant) else { panic!() };
+    show.publish(2, 0);
+    let search = |by: &str, device: &str, cap| {
+        let (asker, paths) = (Asker { device: key(device), cap }, vec![SharePath::root()]);
+        let search = Search { share: name("reel"), asker, paths, numbers: 0..u64::MAX, limit: 9 };
+        match show.ledger.query(key(by), &Query::History(search.into())).ok()? {
+            Answer::History(page) => Some(Vec::from_iter(page.rows.iter().map(|it| it.number))),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(search("owner", "owner", None), Some(vec![5, 4, 3, 2, 1]));
+    assert_eq!(search("p0", "ann", Some(caps[0])), Some(vec![5, 4]));
+    for (by, device, cap) in [
+        ("ann", "ann", None),
+        ("ann", "ann", Some(caps[0])),
+        ("ann", "owner", None),
+        ("p0", "ann", None),
+        ("p0", "bob", Some(caps[0])),
+    ] {
+        assert_eq!(search(by, device, cap), None, "{by} for {device}");
+    }
 }

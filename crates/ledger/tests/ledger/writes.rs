@@ -155,10 +155,13 @@ fn a_commit_names_its_authors_and_is_refused_once_one_of_them_is_revoked() {
         let delivery = |&cap| Delivery {
             cap,
             within: SharePath::root(),
+            marks: Vec::new(),
             message: "a retake".into(),
             name: None,
         };
         let commit = Commit {
+            touched: Default::default(),
+            reverts_to: None,
             share: name("reel"),
             basis,
             version: Version { root: Hash([root; 32]), files: 1, bytes: 1 },
@@ -196,13 +199,21 @@ fn a_named_delivery_is_published_once_and_never_after_its_writer_has_asked() {
         };
         let (within, message) = Default::default();
         let commit = Commit {
+            touched: Default::default(),
+            reverts_to: None,
             share: name("reel"),
             basis,
             version: Version { root: Hash([root; 32]), files: 1, bytes: 1 },
             excludes: Default::default(),
             has_only_part: false,
             replaced: Vec::new(),
-            deliveries: vec![Delivery { cap, within, message, name: Some(DeliveryName(nonce)) }],
+            deliveries: vec![Delivery {
+                marks: Vec::new(),
+                cap,
+                within,
+                message,
+                name: Some(DeliveryName(nonce)),
+            }],
         };
         world.ask("cy", Command::Commit(commit.into())).is_ok()
     };

@@ -268,6 +268,12 @@ impl Merge {
 }
 
 impl Change {
+    /// One that an owner has asked for by name, and that comes from no folder.
+    pub(crate) fn forced(path: SharePath, from: Option<State>, to: Option<State>) -> Self {
+        let (seen_in, other_mode, former_trace, is_resumed) = (0, None, None, false);
+        Self { path, from, to, seen_in, other_mode, former_trace, is_resumed, is_forced: true }
+    }
+
     pub fn is_a_deletion(&self) -> bool {
         self.to.is_none()
     }
