@@ -129,11 +129,11 @@ impl Grant {
     pub fn of_link(
         share: Name,
         paths: Paths,
-        (passes, reads): (Option<u64>, Option<u64>),
+        (passes, reads, writes): (Option<u64>, Option<u64>, Option<u64>),
         follow: bool,
         link: AsLink,
     ) -> Self {
-        let (to, writes, edit, dry_run, version, overwrite, may_be_made) = Default::default();
+        let (to, edit, dry_run, version, overwrite, may_be_made) = Default::default();
         let (leaves, windows, link) = (Some(1), None, Some(link));
         let wanted =
             Wanted { to, reads, passes, writes, edit, paths, leaves, windows, dry_run, link };
@@ -146,6 +146,12 @@ impl Grant {
         if self.wanted.only_writes() {
             let rights = if self.overwrite { Rights::Overwrite } else { Rights::Create };
             let scope = paths_to_write(asked, &Scope::everything()).await?;
+            let is_one_folder = |it: &Scope| it.paths().len() == 1 && it.frames().is_empty();
+            if self.wanted.link.is_some() && !scope.as_ref().is_none_or(is_one_folder) {
+                bail!(Refusal::BadInput(
+                    "a link takes uploads into one folder; name only that".into()
+                ));
+            }
             let grant = async |issue| client.grant_writes(self.share.clone(), rights, issue).await;
             return self
                 .wanted
@@ -525,7 +531,10 @@ impl Wanted {
                 out.note(leak_of(windows));
             }
             match (&self.link, &ids[..]) {
-                (Some(link), [id]) => link.make(client, *id, issue.reads, out).await?,
+                (Some(link), [id]) => {
+                    let unit = if self.only_writes() { "write" } else { "read" };
+                    link.make(client, *id, (issue.reads, unit), out).await?;
+                }
                 _ => print_issued(&ids, &issue, out)?,
             }
             tokio::task::block_in_place(outlet::flush).map_err(Unwritten)?;
@@ -566,17 +575,20 @@ impl Wanted {
 }
 
 impl AsLink {
-    async fn make(&self, client: &Client, id: CapId, granted: u64, out: Output) -> Result<()> {
+    async fn make(
+        &self,
+        client: &Client,
+        id: CapId,
+        (granted, unit): (u64, &str),
+        out: Output,
+    ) -> Result<()> {
         let Self { device, portal, label } = self;
         let url = client.make_link(portal, id, label.clone()).await?;
         let value =
             json!({"url": url, "id": id, "holder": device, "label": label, "granted": granted});
         out.result(&value, &url)?;
         if !out.json {
-            out.note(format!(
-                "it has {}; `countdown revoke {id}` ends it",
-                counted(granted, "read")
-            ));
+            out.note(format!("it has {}; `countdown revoke {id}` ends it", counted(granted, unit)));
         }
         Ok(())
     }

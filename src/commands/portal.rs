@@ -43,11 +43,14 @@ pub struct Link {
     #[command(flatten)]
     paths: Paths,
     /// Enough to list the paths, and to play or download each file, N times
-    #[arg(long, value_name = "N", value_parser = count, required_unless_present = "reads")]
+    #[arg(long, value_name = "N", value_parser = count, required_unless_present_any = ["reads", "writes"])]
     passes: Option<u64>,
     /// In place of --passes: the count. A page costs one, and a file one for each MiB
     #[arg(long, value_name = "N", value_parser = count, conflicts_with = "passes")]
     reads: Option<u64>,
+    /// In place of --passes: take uploads into one folder. A file costs one for each MiB, and one for its name
+    #[arg(long, value_name = "N", value_parser = count, conflicts_with_all = ["passes", "reads", "follow"])]
+    writes: Option<u64>,
     /// Whom it is for. The page, `show` and `audit` say so
     #[arg(long, value_name = "TEXT")]
     label: Option<String>,
@@ -81,13 +84,13 @@ impl Portal {
 
 impl Link {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { share, portal: device, paths, passes, reads, label, follow } = self;
+        let Self { share, portal: device, paths, passes, reads, writes, label, follow } = self;
         let label = label.unwrap_or_default();
         if label.len() > TEXT_BYTES {
             bail!(Refusal::over_limit("bytes in a label", TEXT_BYTES));
         }
         let link =
             AsLink { portal: context.client()?.portal(device.clone()).await?, device, label };
-        Grant::of_link(share, paths, (passes, reads), follow, link).run(context).await
+        Grant::of_link(share, paths, (passes, reads, writes), follow, link).run(context).await
     }
 }

@@ -14,6 +14,7 @@ use countdown_gateway::http::{
     decode_path, is_propfind, page_refusal, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
+use countdown_model::writing::Rights;
 use countdown_model::{Hash, Outcome, Refusal, SharePath};
 use serde_json::json;
 
@@ -24,6 +25,7 @@ use crate::downloads::Download;
 use crate::folder::{Folder, top};
 use crate::links::{Link, Links};
 use crate::room::Reservation;
+use crate::uploads::Uploads;
 use crate::visit::Visit;
 use crate::{lists, media, page, wget, words};
 
@@ -32,6 +34,7 @@ pub struct Site {
     pub url: PublicUrl,
     pub links: Links,
     pub deliveries: Arc<Deliveries>,
+    pub uploads: Uploads,
     pub parts: Arc<PartsRecord>,
     pub viewings: Viewings,
     /// Tells this run of the portal from others, whose downloads it does not know.
@@ -81,18 +84,21 @@ impl Site {
         body: Body,
         download: &mut Option<Arc<Download>>,
     ) -> Result<Response, Refusal> {
-        if !matches!(request.method, Method::GET | Method::HEAD) && !is_propfind(&request.method) {
-            let allow = [(header::ALLOW, ALLOWED)];
-            return Ok(
-                (StatusCode::METHOD_NOT_ALLOWED, allow, "A link is read-only.\n").into_response()
-            );
-        }
         let (secret, path) = split_secret(self.url.below(request.uri.path()));
         let link = self.links.find(secret)?;
         let number = option(request, "download").and_then(|it| it.parse().ok());
         *download = number.map(|number| Arc::new(link.downloads.begin(number)));
         let view = link.status.known().await?;
         visit.sit_down(&link, view.clone())?;
+        if Rights::of(view.terms.root).is_some() {
+            let target = self.url.below(request.uri.path());
+            return self.uploads.answer((visit, link), (request, target), body).await;
+        }
+        if !matches!(request.method, Method::GET | Method::HEAD) && !is_propfind(&request.method) {
+            let allow = [(header::ALLOW, ALLOWED)];
+            return Ok((StatusCode::METHOD_NOT_ALLOWED, allow, "This link is read-only.\n")
+                .into_response());
+        }
         let asked = Asked {
             site: self,
             visit,
@@ -120,7 +126,7 @@ impl Site {
 }
 
 /// Any other part of a query is ignored, since mail programs add their own.
-fn option<'a>(request: &'a Parts, name: &str) -> Option<&'a str> {
+pub fn option<'a>(request: &'a Parts, name: &str) -> Option<&'a str> {
     let pairs = request.uri.query()?.split('&');
     pairs.map(|it| it.split_once('=').unwrap_or((it, ""))).find(|it| it.0 == name).map(|it| it.1)
 }

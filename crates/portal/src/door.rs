@@ -29,7 +29,7 @@ const MAX_STRANGERS: u64 = 1_024;
 /// The time to send a request's head. A new connection must fit its handshake in it too.
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 /// A viewer that takes no byte for this long is cut off. A paused player then asks again by itself.
-const STALL_LIMIT: Duration = Duration::from_secs(600);
+pub const STALL_LIMIT: Duration = Duration::from_secs(600);
 /// Room for the longest path, with each byte escaped, and a browser's headers.
 const HEAD_BYTES: usize = 32 << 10;
 

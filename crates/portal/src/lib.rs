@@ -1,6 +1,6 @@
 //! Serves [links](countdown_model::portal) to browsers, over HTTP/1.1 and TLS.
 //!
-//! It keeps no file's bytes and no listing. Each reply is made of what a peer has served for that
+//! It keeps no listing, and no bytes of a file that is read. Each reply is made of what a peer has served for that
 //! request, so a link's count and its revocation hold for viewers as they do for any holder.
 //!
 //! | File | Job |
@@ -14,6 +14,7 @@
 //! | `folder`, `page`, `order`, `lists`, `words`, `media`, `wget` | What a viewer sees |
 //! | `downloads` | How the downloads of a page have ended |
 //! | `deliveries`, `outbox` | Which files were sent whole, and telling the group |
+//! | `uploads` | Links that take files |
 
 mod address;
 mod answer;
@@ -30,6 +31,7 @@ mod outbox;
 mod page;
 mod room;
 mod socket;
+mod uploads;
 mod visit;
 mod wget;
 mod words;
@@ -52,6 +54,7 @@ use crate::deliveries::Deliveries;
 use crate::door::Door;
 use crate::links::Links;
 use crate::outbox::{Outbox, Reporter, until_available};
+use crate::uploads::Uploads;
 
 /// How to run a portal.
 pub struct PortalConfig {
@@ -61,7 +64,7 @@ pub struct PortalConfig {
     pub certificate: Option<Certificate>,
     /// Where browsers reach it, if neither the certificate nor the address says so.
     pub url: Option<String>,
-    /// For what must outlast a restart. It holds no secret, and nothing of a file's contents.
+    /// For what must outlast a restart. It holds no secret, and no files but unfinished uploads.
     pub folder: PathBuf,
     /// The device's record of which bytes were sent, which its gateways use too.
     pub parts: PathBuf,
@@ -87,11 +90,13 @@ impl Portal {
         let client = Client::new(group);
         let check_key = until_available(|| client.start_portal(url.as_str())).await?.check_key;
         let (outbox, reporter) = Outbox::open(folder.join("deliveries"), client.clone());
+        let uploads = Uploads::new(client.clone(), folder.join("uploads"));
+        tokio::spawn(uploads.clone().forget_revoked());
         let links = Links::new(client, check_key);
         let parts = Arc::new(open_parts(parts, &folder));
         let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
         let (viewings, run) = (Viewings::default(), rand::random::<u64>().to_string());
-        let site = Site { url, links, deliveries, parts, viewings, run };
+        let site = Site { url, links, deliveries, uploads, parts, viewings, run };
         Ok(Self { door, site: Arc::new(site), reporter, _lock })
     }
 

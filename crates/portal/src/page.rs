@@ -1,4 +1,4 @@
-//! What a viewer sees: a folder's page, and refusals. The templates escape all text.
+//! What a viewer sees: a folder's page, that for uploads, and refusals. The templates escape all text.
 
 use askama::Template;
 use axum::Json;
@@ -7,6 +7,7 @@ use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
 use countdown_client::{BLOCK_BYTES, Entry, FolderPage, Kind, Modified};
 use countdown_gateway::http::{encode_name, refusal_reply, split_secret};
+use countdown_model::delivery::PIECE_BYTES;
 use countdown_model::query::CapView;
 use countdown_model::{Outcome, Refusal, SharePath};
 use serde_json::json;
@@ -28,6 +29,17 @@ struct Tally {
     bytes: Option<u64>,
     /// The first in [order], up to the end of the page, and some that have yet to be dropped.
     kept: Vec<Entry>,
+}
+
+#[derive(Template)]
+#[template(path = "upload.html")]
+struct UploadHtml<'a> {
+    nonce: &'a str,
+    home: String,
+    share: &'a str,
+    label: String,
+    amount_left: String,
+    piece_bytes: u64,
 }
 
 #[derive(Template)]
@@ -223,8 +235,16 @@ pub fn refusal(refusal: Refusal, request: &Parts, target: &str) -> Response {
         refusal.outcome(),
         Outcome::NotFound | Outcome::BadInput | Outcome::Replaced | Outcome::Corrupt
     );
-    let home = is_of_one_path.then(|| home_from(target));
-    let words = words::of(&refusal);
+    refusal_in(words::of(&refusal), refusal, request, is_of_one_path.then(|| home_from(target)))
+}
+
+/// The same in other `words`. The page offers the way `home`, if there is one.
+pub fn refusal_in(
+    words: Words,
+    refusal: Refusal,
+    request: &Parts,
+    home: Option<String>,
+) -> Response {
     let accept = request.headers.get(header::ACCEPT).map(HeaderValue::as_bytes).unwrap_or_default();
     let body = match accept {
         _ if accept.starts_with(b"text/html") => {
@@ -239,6 +259,22 @@ pub fn refusal(refusal: Refusal, request: &Parts, target: &str) -> Response {
     head.headers.remove(header::CONTENT_TYPE);
     (if is_unknown { StatusCode::NOT_FOUND } else { head.status }, head.headers, body)
         .into_response()
+}
+
+/// The page of a link that takes uploads.
+pub fn upload(view: &CapView, target: &str) -> Response {
+    let (policy, text) = html(|nonce| {
+        let page = UploadHtml {
+            nonce,
+            home: home_from(target),
+            share: view.share.as_str(),
+            label: words::shown(view.label.as_deref().unwrap_or_default()),
+            amount_left: words::amount_left(view),
+            piece_bytes: PIECE_BYTES,
+        };
+        page.render()
+    });
+    (policy, Html(text)).into_response()
 }
 
 /// The script of the page's service worker.

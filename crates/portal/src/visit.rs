@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use countdown_model::Refusal;
 use countdown_model::query::CapView;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::links::{Link, Seat};
 use crate::socket::Unsent;
+use crate::uploads::Upload;
 
 /// For a reply that is under way to end in good order, before a revocation or a stop closes its connection.
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -18,6 +20,8 @@ pub struct Visit {
     /// With the link of the latest request. A proxy sends those of many links on one connection.
     seat: watch::Sender<Option<Seat>>,
     pub unsent: Unsent,
+    /// That of its latest request, which so counts as being sent.
+    pub upload: Mutex<Option<Arc<Upload>>>,
 }
 
 impl Visit {

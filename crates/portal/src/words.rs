@@ -1,5 +1,7 @@
 //! Refusals in a viewer's words. A viewer is outside the group, so they name no device or command.
 
+use std::borrow::Cow;
+
 use bytesize::ByteSize;
 use countdown_client::BLOCK_BYTES;
 use countdown_model::query::CapView;
@@ -10,7 +12,7 @@ use serde::Serialize;
 #[derive(Clone, Serialize)]
 pub struct Words {
     pub title: &'static str,
-    pub advice: &'static str,
+    pub advice: Cow<'static, str>,
     /// Whether the same request may work later.
     pub may_pass: bool,
 }
@@ -45,7 +47,30 @@ pub fn of(refusal: &Refusal) -> Words {
         refusal.outcome(),
         Outcome::Exhausted | Outcome::Unavailable | Outcome::LocalFault
     );
-    Words { title, advice, may_pass }
+    Words { title, advice: advice.into(), may_pass }
+}
+
+/// The page repeats an upload's request for as long as its refusal may pass.
+pub fn of_upload(refusal: &Refusal) -> Words {
+    let (title, advice) = match (refusal, refusal.outcome()) {
+        (Refusal::Revoked | Refusal::Removed, _) => {
+            ("This link was revoked", "Ask its sender for a new one.".into())
+        }
+        (_, Outcome::Denied) => return of(refusal),
+        (_, Outcome::Exhausted) => (
+            "This link has too little room left",
+            "Ask its sender to top it up, and try again. What was sent is kept.".into(),
+        ),
+        (_, Outcome::NotFound) => ("This upload was dropped", "Try again, to send it anew.".into()),
+        (_, Outcome::BadInput) => ("These files cannot be sent", format!("{refusal}.").into()),
+        (_, Outcome::Unavailable) => {
+            ("Files cannot be taken right now", "It goes on by itself.".into())
+        }
+        _ => {
+            ("The files were not delivered", "Tell the link's sender, and try again later.".into())
+        }
+    };
+    Words { title, advice, may_pass: refusal.outcome() == Outcome::Unavailable }
 }
 
 /// A name or a label, with control characters spelled out. A backslash stays one.
@@ -67,7 +92,17 @@ pub fn size(bytes: u64) -> String {
 
 /// Tells the operator the real cause, if it is one that a viewer cannot bring about.
 pub fn log(link: CapId, path: &SharePath, refusal: &Refusal) {
-    if matches!(refusal.outcome(), Outcome::Unavailable | Outcome::LocalFault | Outcome::Corrupt) {
+    if is_the_operators(refusal) {
         tracing::warn!("link {link} could not serve `{path}`: {refusal}");
     }
+}
+
+pub fn log_upload(link: CapId, refusal: &Refusal) {
+    if is_the_operators(refusal) {
+        tracing::warn!("link {link} could not take an upload: {refusal}");
+    }
+}
+
+fn is_the_operators(refusal: &Refusal) -> bool {
+    matches!(refusal.outcome(), Outcome::Unavailable | Outcome::LocalFault | Outcome::Corrupt)
 }

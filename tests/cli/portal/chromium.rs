@@ -58,9 +58,31 @@ impl<'a> Chromium<'a> {
     /// With the mouse, so it fails if the element is hidden or covered.
     #[track_caller]
     pub fn click(&self, selector: &str) {
+        self.call_on(selector, "click", json!({}));
+    }
+
+    /// As in the dialogue of a file input.
+    pub fn choose(&self, selector: &str, path: &Path) {
+        self.call_on(selector, "value", json!({"text": path}));
+    }
+
+    /// As from a file manager.
+    pub fn drop_in(&self, paths: &[&Path]) {
+        let data = json!({"items": [], "files": paths, "dragOperationsMask": 1});
+        for step in ["dragEnter", "dragOver", "drop"] {
+            let params = json!({"type": step, "x": 600, "y": 300, "data": data});
+            self.call(
+                "/goog/cdp/execute",
+                json!({"cmd": "Input.dispatchDragEvent", "params": params}),
+            );
+        }
+    }
+
+    #[track_caller]
+    fn call_on(&self, selector: &str, action: &str, body: Value) {
         let found = self.find(selector);
         let id = found.as_object().unwrap().values().next().unwrap().as_str().unwrap();
-        self.call(&format!("/element/{id}/click"), json!({}));
+        self.call(&format!("/element/{id}/{action}"), body);
     }
 
     /// Twice at one point of the window, whatever is there the second time.

@@ -9,6 +9,7 @@ mod notices;
 mod page_state;
 mod rclone;
 mod strangers;
+mod uploads;
 mod versions;
 
 use std::fs::{self, File};

@@ -185,7 +185,8 @@ impl Client {
         let mut excluded = BTreeSet::new();
         for (cap, scope) in writers {
             let is_new = |it: &&Item| scope.covers(it.path.path()) && !copy.knows(it.path.path());
-            let new = Vec::from_iter(survey.suspects.iter().filter(is_new));
+            let name = |it: &Item| (it.path.path().clone(), it.kind == ItemKind::EmptyFolder);
+            let new = Vec::from_iter(survey.suspects.iter().filter(is_new).map(name));
             excluded.extend(self.excluded_among(*cap, &new).await?);
         }
         survey.suspects.retain(|it| !excluded.contains(it.path.path()));
@@ -258,9 +259,13 @@ impl Client {
         Ok(delivered)
     }
 
-    /// Only a receiver knows what the share leaves out.
-    async fn excluded_among(&self, cap: CapId, items: &[&Item]) -> Result<Vec<SharePath>, Refusal> {
-        let Some(first) = items.first().map(|it| it.path.path()) else { return Ok(Vec::new()) };
+    /// Those of the `names` that the share leaves out. Each comes with whether it is a folder. Free.
+    pub async fn excluded_among(
+        &self,
+        cap: CapId,
+        names: &[(SharePath, bool)],
+    ) -> Result<Vec<SharePath>, Refusal> {
+        let Some((first, _)) = names.first() else { return Ok(Vec::new()) };
         let ask = async || {
             let routes = self.receivers(cap).await?;
             let receiver = routes.mirrors.iter().find(|it| it.scope.covers(first));
@@ -268,10 +273,8 @@ impl Client {
             let mut connection =
                 conversation::open(&**self.group().network(), endpoint, routes.leaf).await?;
             let mut excluded = Vec::new();
-            for items in items.chunks(PATHS_PER_QUESTION) {
-                let name = |it: &&Item| (it.path.path().clone(), it.kind == ItemKind::EmptyFolder);
-                let request =
-                    ToReceiver::ListExcluded { id: 0, names: items.iter().map(name).collect() };
+            for names in names.chunks(PATHS_PER_QUESTION) {
+                let request = ToReceiver::ListExcluded { id: 0, names: names.to_vec() };
                 excluded.extend(conversation::ask(&mut connection, request).await?.1);
             }
             Ok::<_, Setback>(excluded)

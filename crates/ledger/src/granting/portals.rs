@@ -46,7 +46,9 @@ impl Ledger {
         }
         let is_taken =
             self.links.label(id).is_some() || self.links.with_secret(secret_hash).is_some();
-        if is_taken || cap.for_mirror || Rights::of(cap.root).is_some() {
+        // Visitors may add files, but never replace those of others.
+        let is_barred = |rights| rights == Rights::Overwrite || self.replays_format8();
+        if is_taken || cap.for_mirror || Rights::of(cap.root).is_some_and(is_barred) {
             let fault = "a link needs a secret and a capability to read that are its own";
             return Err(Refusal::BadInput(fault.into()));
         }
