@@ -8,7 +8,7 @@ use countdown_publisher::Reverted;
 use serde_json::json;
 
 use super::history::{described_change, folded, scope_of};
-use super::version::{TypedVersion, dated};
+use super::version::TypedVersion;
 use crate::context::Context;
 use crate::input::Paths;
 use crate::output::{counted, table};
@@ -61,14 +61,11 @@ impl Revert {
         }
         let changes = plan.listed();
         let deleted = changes.iter().filter(|it| it.how == How::Deleted).count();
-        let done = format!(
-            "{} as in {}, and {deleted} deleted",
-            counted((changes.len() - deleted) as u64, "path"),
-            dated(to),
-        );
+        let restored = counted((changes.len() - deleted) as u64, "path");
+        let done = format!("{restored} put back as in version {}, {deleted} deleted", to.number);
         let total = match published {
             Some((_, number)) => format!("published version {number} of {share}: {done}"),
-            None if plan.is_empty() => format!("nothing to revert to {}", dated(to)),
+            None if plan.is_empty() => format!("nothing to put back as in version {}", to.number),
             None => format!("would publish a version with {done}"),
         };
         fn texts(paths: &[SharePath]) -> Vec<&str> {

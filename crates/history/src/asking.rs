@@ -5,9 +5,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
-use countdown_client::{Client, Meant, escaped};
+use countdown_client::{ANSWER_LIMIT, Client, Meant, escaped};
 use countdown_content::Library;
 use countdown_model::group::Endpoint;
 use countdown_model::history::{
@@ -16,11 +18,15 @@ use countdown_model::history::{
 use countdown_model::query::Role;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{CapId, Name, Outcome, Refusal, Scope};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
 
 use crate::answering::answer;
 
 /// How many devices may answer for one page, if each lacks some manifest.
 const MOST_ANSWERS: usize = 3;
+/// How long each peer has to answer a dial, before the next is dialled too.
+const HEAD_START: Duration = Duration::from_millis(300);
 
 /// A share's history, as this device may see it.
 pub struct History {
@@ -35,6 +41,7 @@ struct Right {
     cap: Option<CapId>,
     /// One that has failed to answer is dropped.
     sources: Vec<Source>,
+    is_ordered: bool,
 }
 
 enum Source {
@@ -68,8 +75,11 @@ impl History {
                 let peers = peers.into_iter().filter_map(|it| it.endpoint);
                 let peers = peers.filter(|it| it.device != myself).map(Source::Peer);
                 let here = library().map(|it| Source::Here(it.into()));
-                let rights =
-                    vec![Right { cap: None, sources: here.into_iter().chain(peers).collect() }];
+                let rights = vec![Right {
+                    is_ordered: false,
+                    cap: None,
+                    sources: here.into_iter().chain(peers).collect(),
+                }];
                 return Ok(Self { client: client.clone(), share, paths, rights });
             }
             Meant::Id(id) => vec![client.show(client.all_routes(id).await?.leaf).await?],
@@ -91,7 +101,11 @@ impl History {
                 routes.mirrors.retain(|it| it.role != Role::OnDemand);
                 routes.mirrors.sort_by_key(|it| (it.role != Role::Copy, it.likely_distance()));
                 let sources = routes.mirrors.into_iter().map(|it| Source::Peer(it.endpoint));
-                rights.push(Right { cap: Some(routes.leaf), sources: sources.collect() });
+                rights.push(Right {
+                    is_ordered: false,
+                    cap: Some(routes.leaf),
+                    sources: sources.collect(),
+                });
             }
         }
         if let (Some(path), true) = (asked.first(), rights.is_empty()) {
@@ -179,7 +193,6 @@ impl History {
     async fn log_page(&mut self, right: usize, end: u64, limit: usize) -> Result<LogPage, Refusal> {
         let topic = Topic::Log { end, limit: limit.try_into().unwrap_or(u32::MAX) };
         let (mut best, mut at) = (None::<LogPage>, 0);
-        let is_free = self.rights[right].cap.is_none();
         while at < MOST_ANSWERS {
             let page = match self.ask(right, at, &topic).await {
                 Ok(Told::Log(page)) => page,
@@ -192,8 +205,8 @@ impl History {
                 None => page,
             };
             let page = best.insert(page);
-            // A pruned version is worth no further unit.
-            if page.uncompared.iter().all(|(_, is_pruned)| *is_pruned && !is_free) {
+            // A pruned version is worth no further question.
+            if page.uncompared.iter().all(|(_, is_pruned)| *is_pruned) {
                 break;
             }
             at += 1;
@@ -233,7 +246,11 @@ impl History {
 
     /// Asks the source at the place `at`, or the next that answers.
     async fn ask(&mut self, right: usize, at: usize, topic: &Topic) -> Result<Told, Refusal> {
-        let Right { cap, sources } = &mut self.rights[right];
+        let Right { cap, sources, is_ordered } = &mut self.rights[right];
+        if matches!(sources.get(at), Some(Source::Peer(_))) && !std::mem::replace(is_ordered, true)
+        {
+            put_silent_ones_last(&self.client, &mut sources[at..]).await;
+        }
         let question = Question { cap: *cap, paths: self.paths.clone(), topic: topic.clone() };
         while let Some(source) = sources.get(at) {
             let told = match source {
@@ -264,6 +281,21 @@ impl History {
         }
         Err(Refusal::NoPeer)
     }
+}
+
+/// Only a dial is repeated elsewhere, since a question may cost a unit.
+async fn put_silent_ones_last(client: &Client, sources: &mut [Source]) {
+    if sources.len() < 2 {
+        return;
+    }
+    let dial = async |(at, source): (usize, &Source)| {
+        let Source::Peer(peer) = source else { return None };
+        sleep(HEAD_START * at as u32).await;
+        client.group().network().dial(peer).await.ok().map(|_| at)
+    };
+    let dials = FuturesUnordered::from_iter(sources.iter().enumerate().map(dial));
+    let first = timeout(ANSWER_LIMIT, dials.filter_map(ready).next()).await;
+    sources.rotate_left(first.ok().flatten().unwrap_or(0));
 }
 
 /// Two devices' pages for one question. It has the versions that both reach, each as one has compared it.

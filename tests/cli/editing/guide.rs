@@ -80,7 +80,10 @@ fn two_artists_go_through_a_day() {
     assert_says(&printed, &evening);
     let next_day = ["ben  [client-review]  add grain", "ana  tidy up", "1 change from version 5"];
     assert_says(&printed, &next_day);
-    assert_says(&printed, &["published version 7 of show: 1 path as in version 5", "all stay"]);
+    assert_says(
+        &printed,
+        &["published version 7 of show: 1 path put back as in version 5", "all stay"],
+    );
     assert_eq!(text(&cluster, "ana/show/shots/sh010/comp.nk"), script);
     for folder in ["admin", "ana", "ben"].map(|it| cluster.path(it).join("show/shots/sh010")) {
         assert!(folder.join("final.mov").exists() && !folder.join("take.mov").exists());

@@ -173,3 +173,24 @@ fn the_audit_has_a_mirrors_grants_to_itself_only_on_request() {
     assert!(grants_by("audit --mirrors", "peer-1") > 0);
     assert!(grants_by("audit --device peer-1", "peer-1") > 0);
 }
+
+#[test]
+fn a_frozen_mirror_stops_no_log() {
+    let cluster = studio();
+    grant_edit(&cluster, "agent-1", "a");
+    save(&cluster, &["a/one"], "new");
+    cluster.pause("peer-1");
+    assert_eq!(log(&cluster.agent(1), "reel"), ["2 admin : changed a/one"]);
+}
+
+#[test]
+fn a_member_reads_the_log_under_its_teams_grant() {
+    let cluster = studio();
+    cluster.admin().ok("team add artists");
+    cluster.admin().ok("team member artists agent-1");
+    let cap = grant_edit(&cluster, "team:artists", "a");
+    submit(&cluster, 1, &["a/one"], "edge");
+    for name in ["reel", &cap] {
+        assert_eq!(log(&cluster.agent(1), name), ["2 agent-1 edge: changed a/one"]);
+    }
+}

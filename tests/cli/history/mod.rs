@@ -1,6 +1,7 @@
 //! `log`, `diff`, `tag`, `revert` and `prune --keep-within`.
 
 mod logs;
+mod random;
 mod reverting;
 mod tags;
 

@@ -33,6 +33,7 @@ fn a_desk_with_no_folder_and_no_serve_puts_a_shot_back_and_deletes_only_if_asked
     // The server's folder is only behind.
     assert_says(&admin.run("share reel --name reel").stderr, &["behind"]);
     assert_eq!(admin.ok("cat reel a/one"), "a/one");
+    assert_eq!(admin.json("shares")[0]["mirrors"], json!(["peer-1"]));
 
     assert_eq!(changes(&desk.json(&format!("{line} --delete"))), ["deleted a/later/file"]);
     admin.ok("mirror add reel --to peer-1");

@@ -5,6 +5,8 @@ use countdown_catalogue::lookalikes::Order;
 use countdown_catalogue::roles::Role;
 use countdown_catalogue::shares::{Share, next_date};
 use countdown_model::command::{Done, Version};
+use countdown_model::history::Cause;
+use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
@@ -74,7 +76,19 @@ impl Ledger {
         Ok(share)
     }
 
-    /// The last publisher stays on as a mirror if it is still an owner. Otherwise it is dismissed,
+    /// Whether the publisher `desk` has no part in the share's files, as it came only to revert.
+    fn has_only_reverted(&self, share: ShareId, desk: DeviceRef) -> bool {
+        let versions = self.changes.versions.range((share, 0)..=(share, u64::MAX)).rev();
+        let is_its = |key| self.publications.records.get(key).is_none_or(|it| it.1 == desk);
+        let own = Vec::from_iter(versions.take(MISSED_VERSIONS).take_while(|it| is_its(it.0)));
+        (1..MISSED_VERSIONS).contains(&own.len())
+            && own.iter().all(|(_, it)| matches!(it.cause, Cause::RevertedTo(_)))
+            && self.own_copies(share, desk).next().is_none()
+            && self.appointers(share, desk).is_empty()
+            && !self.asked_parts.0.contains_key(&(share, desk))
+    }
+
+    /// The last publisher stays on as a mirror if it is still an owner, and may have files. Otherwise it is dismissed,
     /// since a mirror may fetch every new version.
     pub(crate) fn become_publisher(
         &mut self,
@@ -111,7 +125,7 @@ impl Ledger {
                 self.revoke_all(call, leaves);
             }
             self.on_reappointed(call.by, share, call.effects);
-            if self.shares[share].is_owner(last) {
+            if self.shares[share].is_owner(last) && !self.has_only_reverted(share, last) {
                 self.roles.give_too((Role::Mirror(share), last), last);
                 let edition = self.newest_edition(share);
                 self.hold(share, last, &Scope::everything(), edition);

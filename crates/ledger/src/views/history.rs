@@ -128,6 +128,7 @@ impl Past<'_> {
             Some(previous) => Previous::Root(previous.root),
             None => Previous::Forgotten,
         };
+        let oldest_needed = number - u64::from(previous != Previous::Nothing);
         Some(Found {
             number,
             root: *root,
@@ -136,7 +137,11 @@ impl Past<'_> {
             cause: *cause,
             tags,
             deliveries,
-            is_pruned: ledger.changes.pruned_before.get(&share).is_some_and(|it| number <= *it),
+            is_pruned: ledger
+                .changes
+                .pruned_before
+                .get(&share)
+                .is_some_and(|it| oldest_needed < *it),
         })
     }
 
