@@ -43,6 +43,15 @@ A download that fails now syncs the folders that it has written to, and settles 
 
 The index is not synced. A power cut can lose an "arriving" row and keep its mark. If the user then makes a file of that very name before the next `get`, it replaces the colleague's. A sync for each batch of every download was judged too dear for that.
 
+## What random histories found
+
+`editing::histories` plays three artists, a job and two owners against a model that knows only the manual. Its first sweeps found four faults that no written test had:
+
+- An artist renames a file, a colleague deletes it, and she runs a routine `get` before she submits. The update forgot the old name, since both sides lacked it, and the new name passed for a new file. The copy now remembers those bytes until its next whole `submit`, and asks. A file that was also edited is new work.
+- An update forgot a file only if the share had nothing on its way. With a file in place of its folder, `submit` called it missing for ever. The same held where both sides had put a folder in a file's place, which was seen by reading.
+- A file was moved into a new folder of its own name, after a colleague had deleted it. The check that the version changes the old path was met by that folder.
+- After a kill, a folder's "leaving" row hid the "arriving" row of the file that took its name, and so a deletion of that file.
+
 ## Old bytes
 
 A backup that is copied over a copy has exact bases, and they are the newest. Only the bytes show what it is. `share` already asks the group for [traces](../docs/publishing.md#old-copies) of replaced files at every delivery, but judged them by what the receiver's folder had seen, which is everything. Now a trace of a writer's bytes raises a question, at no further query, and `--allow-revert` answers it.

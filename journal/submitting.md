@@ -29,7 +29,7 @@ A copy would have let one unit fill the disk. A link whose first name stayed wou
 
 The old name stays as a replaced file until a `prune`. The version meanwhile calls the file hard-linked, so the owner's first `share` after that prune makes a version that changes only that mark.
 
-A folder that a rename empties stays in the share. The receiver keeps the deleted files inside it, and cannot yet publish a folder's removal in the same version.
+A folder that a rename emptied at first stayed in the share. [That was mended later](folders-in-a-delivery.md).
 
 ## Naming the person
 

@@ -35,13 +35,26 @@ pub struct Naming<'a> {
 impl Naming<'_> {
     /// A share's following capabilities are read together.
     pub async fn reader(&self, text: &str) -> Result<Capability, Refusal> {
-        let held = match self.client.meant_by(text, false).await? {
+        self.reader_of(text, None).await
+    }
+
+    /// For a command that reads only `paths`. A capability that has none of them neither pays nor stops it.
+    pub async fn reader_of(
+        &self,
+        text: &str,
+        paths: Option<&Scope>,
+    ) -> Result<Capability, Refusal> {
+        let mut held = match self.client.meant_by(text, false).await? {
             Meant::Id(id) => return Ok(self.client.capability(id)),
             Meant::Owned(share) => {
                 return Ok(self.client.capability(self.own(share, false).await?));
             }
             Meant::Held(held) => held,
         };
+        let is_needed = |it: &CapView| paths.is_none_or(|paths| it.terms.scope.meets(paths));
+        if held.iter().any(is_needed) {
+            held.retain(is_needed);
+        }
         if held.len() > 1 && !held.iter().all(|it| it.follows) {
             return Err(in_doubt(&held, "and not all of them follow it"));
         }

@@ -1,6 +1,6 @@
 # After a second owner's `share`, no artist can change those files
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ A second owner shares a change of a plate. An artist fetches it, edits it, and s
 
 Only a delivery changes the receiver's folder, and a delivery needs that folder to have the file that it replaces.
 
-## A way to mend it
+## Fix
 
-The receiver could go by the share's file, where its own is just as it last published it. This was not tried.
+A change with an exact base goes by the share's file, where the folder's own is just as its record has it. See [the design](../folders-in-a-delivery.md).
 
 ## Test
 
-`scripts/known-bugs/writes/second-owners-share-stops-a-submit.py` is expected to fail.
+`editing::owners::what_a_second_owner_has_shared_can_be_submitted_over_but_not_the_receivers_unshared_work`.

@@ -1,6 +1,6 @@
 # `submit` can never put a file where a folder was
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ An artist replaces a folder by a file of the same name. `submit --delete` exits 
 
 No delivery deletes a folder. So a renamed or deleted folder also stays in the share, empty, and returns to her copy at the next `get`.
 
-## A way to mend it
+## Fix
 
-The receiver could keep replaced files outside a folder that goes, and publish its removal. This was not tried.
+A delivery can delete a link, and a folder that it empties. The folder's hidden files move up. See [the design](../folders-in-a-delivery.md).
 
 ## Test
 
-`scripts/known-bugs/writes/submit-cannot-replace-a-folder.py` is expected to fail.
+`editing::kinds::a_file_and_a_folder_take_each_others_names_in_one_version`.

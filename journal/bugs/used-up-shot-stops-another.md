@@ -1,6 +1,6 @@
 # One used-up capability stops the update of another's paths
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ An artist has two shots, and has used up the reads of one. `get show --delete --
 
 An update lists the folders above its paths. Each part of a joint handle pays for its own listing of those, and any refusal fails the whole.
 
-## A way to mend it
+## Fix
 
-Only the parts that have some of `--path` could be asked. This was not tried.
+`get` opens only the capabilities that have some of its `--path`. Without `--path` it needs them all, and still exits with 5.
 
 ## Test
 
-`scripts/known-bugs/writes/used-up-shot-stops-another.py` is expected to fail.
+`editing::names::a_used_up_capability_stops_no_update_of_anothers_paths`.

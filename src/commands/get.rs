@@ -154,7 +154,9 @@ impl Get {
         context: &Context,
         asked: &Selection,
     ) -> Result<(Capability, KeptCopy, Inventory)> {
-        let capability = context.capability(&self.cap).await?.fixed().await?;
+        let client = context.client()?;
+        let capability = context.naming(&client).reader_of(&self.cap, asked.scope.as_ref()).await?;
+        let capability = capability.fixed().await?;
         if self.watch && capability.version().is_none() {
             let why = "this capability is pinned to one version, so --watch would see no other; ask for one that is granted with --follow";
             bail!(Refusal::BadInput(why.into()));
@@ -195,7 +197,7 @@ impl Get {
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;
-            let (client, runtime) = (context.client()?, tokio::runtime::Handle::current());
+            let runtime = tokio::runtime::Handle::current();
             copy = copy.of_a_publisher(library.is_dir()).sparing(move || {
                 served::files_in(&dest, &library, (&client, &runtime), share)
                     .map_err(io::Error::other)

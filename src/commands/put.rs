@@ -179,6 +179,7 @@ pub(super) fn print_edits(edits: &[Edit], out: Output) -> Result<()> {
         }
         Edit::Rename { from, path } => vec!["rename".into(), format!("{from} -> {path}")],
         Edit::Delete { path } => vec!["delete".into(), format!("{path}")],
+        Edit::DeleteFolder { path } => vec!["delete".into(), format!("{path}/")],
         Edit::MakeFolder { path } => vec!["add".into(), format!("{path}/")],
     };
     out.lines(&json!({"changes": edits}), table(&[], edits.iter().map(row)))

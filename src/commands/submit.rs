@@ -125,10 +125,6 @@ fn note_what_is_left_out(submission: &Submission, out: Output) {
         let files = counted(submission.foreign.len() as u64, "file");
         out.note(format_args!("left out {files} fetched from another share, such as `{first}`"));
     }
-    if let Some(first) = submission.missing_links.first() {
-        let links = counted(submission.missing_links.len() as u64, "link");
-        out.note(format_args!("the share keeps {links} that this folder lacks, such as `{first}`"));
-    }
     if submission.lacks_names {
         out.note("no deletion can be seen in this copy until you run `get` there once more");
     }
@@ -136,7 +132,9 @@ fn note_what_is_left_out(submission: &Submission, out: Output) {
 
 fn require_nothing_missing(edits: &[Edit]) -> Result<()> {
     let missing = Vec::<&SharePath>::from_iter(edits.iter().filter_map(|edit| match edit {
-        Edit::Delete { path } | Edit::Rename { from: path, .. } => Some(path),
+        Edit::Delete { path } | Edit::DeleteFolder { path } | Edit::Rename { from: path, .. } => {
+            Some(path)
+        }
         _ => None,
     }));
     if missing.is_empty() {
@@ -158,7 +156,7 @@ fn summary(edits: &[Edit]) -> String {
         Edit::Add { .. } | Edit::MakeFolder { .. } => "added",
         Edit::Change { .. } => "changed",
         Edit::Rename { .. } => "renamed",
-        Edit::Delete { .. } => "deleted",
+        Edit::Delete { .. } | Edit::DeleteFolder { .. } => "deleted",
     };
     let counts = ["changed", "added", "renamed", "deleted"].into_iter().filter_map(|wanted| {
         let count = edits.iter().filter(|it| verb(it) == wanted).count();

@@ -243,6 +243,10 @@ impl Guard {
             out.left.push(level.path);
         } else if level.least == Claim::Written {
             let above = above.filter(|_| for_real);
+            // A file that is to take its name has its own row.
+            if above.is_some() && !self.has_marked_a_file(&level.path) {
+                self.on_leaving(&level.path);
+            }
             match above.map(|above| unlinkat(above, &level.name, AtFlags::REMOVEDIR)) {
                 None => {}
                 Some(Ok(()) | Err(Errno::NOENT)) => {

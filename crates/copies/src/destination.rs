@@ -233,6 +233,7 @@ impl Destination {
         let folder = open_in(above, name, OFlags::DIRECTORY)?;
         if let (Some(guard), Ok(path), true) = (&self.guard, SharePath::canonical(path), is_new) {
             guard.on_placed(&path, Mark::FOLDER.written(Identity::of(&folder)?));
+            guard.on_stamped(&path, State::Folder);
         }
         Ok(folder.into())
     }

@@ -161,7 +161,8 @@ impl Fetched {
             }
         }
         Some(match contents[..] {
-            [only] if only != Mark::FOLDER.content() => Replace::Was(self.base(path, only)),
+            [only] if only == Mark::FOLDER.content() => Replace::WasFolder,
+            [only] => Replace::Was(self.base(path, only)),
             _ => Replace::Nothing,
         })
     }
@@ -197,6 +198,18 @@ impl Fetched {
         self.record.lock().is_own_past((self.guard.place(path), &had), content.hash)
     }
 
+    /// Whether `content` at `path` may be a new name of a file that someone else has since deleted or renamed.
+    pub fn may_be_renamed(&self, path: &SharePath, content: Content) -> bool {
+        content.size > 0
+            && !self.has(path, Mark::file(content.hash))
+            && self.record.lock().may_be_renamed(content.hash)
+    }
+
+    /// Notes that no file [may be renamed](Self::may_be_renamed) any more. The next save stores that.
+    pub fn on_all_submitted(&self) {
+        self.record.lock().end_renames();
+    }
+
     /// Call it before the record has the change.
     fn on_own_change(&self, path: &SharePath, content: Option<Content>) {
         let had = self.contents(path);
@@ -205,7 +218,8 @@ impl Fetched {
 
     /// Whether it has fetched or submitted some file in `scope`. True also if it has no names to go by.
     pub fn has_any_of(&self, scope: &Scope) -> bool {
-        !self.has_index() || self.indexed().keys().any(|it| scope.covers(it) && self.knows(it))
+        !self.has_index()
+            || self.indexed().keys().any(|it| scope.covers(it) && self.had_a_file_at(it))
     }
 
     /// Whether the record cannot say what this very folder last had at `path`: it is another folder's, or
@@ -263,13 +277,7 @@ impl Fetched {
     /// Notes that the share now has the `edits`, and lacks the `deleted` files. The edits count as found
     /// in the copy, so no download deletes them. If that cannot be saved, a later edit is refused.
     pub fn on_delivered(&self, edits: &[(SharePath, Content)], deleted: &[SharePath]) {
-        for path in deleted {
-            self.on_own_change(path, None);
-            let (place, mut record) = (self.guard.place(path), self.record.lock());
-            for (_, mark, _) in Vec::from_iter(record.marks_at(place)) {
-                record.remove(place, mark);
-            }
-        }
+        deleted.iter().for_each(|path| self.forget(path));
         for (path, content) in edits {
             self.on_own_change(path, Some(*content));
             let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
@@ -280,6 +288,16 @@ impl Fetched {
         self.guard.save().ok();
     }
 
+    /// For a path that the copy has deleted from the share.
+    fn forget(&self, path: &SharePath) {
+        self.on_own_change(path, None);
+        self.guard.note_executable(self.guard.place(path), None);
+        let (place, mut record) = (self.guard.place(path), self.record.lock());
+        for (_, mark, _) in Vec::from_iter(record.marks_at(place)) {
+            record.remove(place, mark);
+        }
+    }
+
     /// Notes that the share has the `items` with these contents, and lacks the `deleted` files. They count as
     /// downloaded from now on, so a later version replaces them without a word.
     pub fn on_submitted(
@@ -287,6 +305,8 @@ impl Fetched {
         items: &[(Item, Option<Content>)],
         deleted: &[SharePath],
     ) -> Result<(), Refusal> {
+        // First, as a folder may have taken a deleted file's name.
+        deleted.iter().for_each(|path| self.forget(path));
         for (Item { path, local, kind }, content) in items {
             let was = |it| Base {
                 hash_start: it,
@@ -300,24 +320,21 @@ impl Fetched {
             let (path, mut record) = (path.path(), self.record.lock());
             let mark = content.map_or(Mark::FOLDER, |it| Mark::file(it.hash));
             record.settle(self.guard.place(path), as_written(mark, local), u64::MAX, |_| false);
-            let above = std::iter::successors(path.parent(), SharePath::parent);
-            for (folder, local) in above.zip(local.ancestors().skip(1)).filter(|it| !it.0.is_root())
-            {
-                let place = self.guard.place(&folder);
-                if !record.knows(place) {
-                    record.add(place, as_written(Mark::FOLDER, local));
-                }
-            }
             drop(record);
-            if let (ItemKind::File(stamp), Some(content)) = (*kind, content) {
-                self.guard.note_executable(self.guard.place(path), Some(content.executable));
-                self.guard.on_placed(path, as_written(mark, local));
-                self.guard.on_stamped(path, State::File(stamp));
+            let state =
+                if let ItemKind::File(stamp) = *kind { State::File(stamp) } else { State::Folder };
+            self.guard.note_executable(self.guard.place(path), content.map(|it| it.executable));
+            self.guard.on_placed(path, as_written(mark, local));
+            self.guard.on_stamped(path, state);
+            let above = std::iter::successors(path.parent(), SharePath::parent);
+            for (folder, local) in above.zip(local.ancestors().skip(1)) {
+                if !folder.is_root() && !self.guard.knows(&folder) {
+                    self.guard.on_placed(&folder, as_written(Mark::FOLDER, local));
+                    self.guard.on_stamped(&folder, State::Folder);
+                }
             }
         }
         self.guard.update_index();
-        deleted.iter().for_each(|path| self.guard.note_executable(self.guard.place(path), None));
-        self.on_delivered(&[], deleted);
         self.record.lock().save().map_err(|why| {
             Refusal::LocalFault(format!(
                 "it is published, but {why}; submit again once that is mended"

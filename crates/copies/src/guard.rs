@@ -139,6 +139,10 @@ impl Guard {
         self.record.lock().knows(self.place(path))
     }
 
+    pub fn has_marked_a_file(&self, path: &SharePath) -> bool {
+        self.record.lock().marks_at(self.place(path)).any(|it| it.1.has_content())
+    }
+
     /// Whether the copy has had a folder at `path`.
     pub fn has_folder(&self, path: &SharePath) -> bool {
         self.record.lock().claim(self.place(path), Mark::FOLDER, Identity::default())

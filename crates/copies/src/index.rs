@@ -26,9 +26,10 @@ const HEAD_BYTES: usize = 17;
 const SPARE_BYTES: u64 = 1 << 20;
 
 /// The word that stands in the place of a stamp, for each state that has none.
-const WORDS: [(State, &str); 5] = [
+const WORDS: [(State, &str); 6] = [
     (State::File(None), ""),
     (State::Link, "link"),
+    (State::Folder, "folder"),
     (State::Arriving { executable: false }, "arriving"),
     (State::Arriving { executable: true }, "arriving+x"),
     (State::Leaving, "leaving"),
@@ -50,6 +51,7 @@ pub(crate) enum State {
     /// It had the content at this stamp.
     File(Option<Stamp>),
     Link,
+    Folder,
     /// A download was about to give it the name.
     Arriving {
         executable: bool,
@@ -60,7 +62,7 @@ pub(crate) enum State {
 
 impl Row {
     pub fn is_settled(&self) -> bool {
-        matches!(self.state, State::File(_) | State::Link)
+        matches!(self.state, State::File(_) | State::Link | State::Folder)
     }
 }
 

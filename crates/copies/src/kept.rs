@@ -20,6 +20,7 @@ use super::download::{MAX_CACHED_BYTES, download_to, open_destination, stopped};
 use super::drift::drifted;
 use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
+use super::index::State;
 use super::known::{Changed, Known};
 use super::later::LaterCheck;
 use super::marks::{Claim, Identity, Mark};
@@ -382,15 +383,21 @@ impl KeptCopy {
         let known = Known { folders: self.known.folders.clone(), ..Known::new(scopes.asked) };
         blocking(move || {
             let mut record = record.lock();
-            for path in record.index().map(|it| it.read()).unwrap_or_default().into_keys() {
+            for (path, row) in record.index().map(|it| it.read()).unwrap_or_default() {
                 let place = Place::of(&path, false);
+                let was_a_folder = matches!(row.state, State::Folder | State::Leaving)
+                    && record.claim(place, Mark::FOLDER, Identity::default()) >= Claim::Found;
+                let is_there = || {
+                    top.join(path.as_str())
+                        .symlink_metadata()
+                        .is_ok_and(|it| it.is_dir() == was_a_folder)
+                };
                 if known.scope.covers(&path)
                     && scopes.held.covers(&path)
-                    && known.lacks(&path)
-                    && top.join(path.as_str()).symlink_metadata().is_err()
+                    && known.lacks(&path, was_a_folder)
+                    && !is_there()
                 {
-                    let marks = Vec::from_iter(record.marks_at(place));
-                    marks.into_iter().for_each(|(_, mark, _)| record.remove(place, mark));
+                    record.forget(place, was_a_folder, row.is_settled());
                 }
             }
             record.save()

@@ -70,11 +70,13 @@ impl Known {
         paths
     }
 
-    /// Whether the folders that it knows show that the version has nothing at `path`.
-    pub fn lacks(&self, path: &SharePath) -> bool {
-        let lacks =
-            |(above, name)| self.folders.get(above).is_some_and(|it| find(it, name).is_none());
-        path.lineage().zip(path.parts()).any(lacks)
+    /// Whether the folders that it knows show that the version has no folder at `path`, or else no file or link.
+    pub fn lacks(&self, path: &SharePath, is_a_folder: bool) -> bool {
+        let last = path.parts().count();
+        path.lineage().zip(path.parts()).zip(1..).any(|((above, name), depth)| {
+            let differs = |it: &Entry| it.kind.is_folder() != (is_a_folder || depth < last);
+            self.folders.get(above).is_some_and(|it| find(it, name).is_none_or(differs))
+        })
     }
 
     /// All that the scope shows in the `changed` folders.

@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use countdown_content::{Attributes, Kind, Modified};
 use countdown_model::Hash;
+use countdown_model::delivery::link_hash;
 use rustix::fs::fstatfs;
 
 use super::attributes::is_rounded;
@@ -85,7 +86,7 @@ impl Mark {
     }
 
     pub(crate) fn link(target: &[u8]) -> Self {
-        Self::file(Hash(blake3::derive_key("countdown copy link", target)))
+        Self::file(link_hash(target))
     }
 
     /// The copy wrote this content as that very file.

@@ -1,9 +1,9 @@
-//! Which bytes a copy may bring back unasked: those that only its own deliveries have taken from a path.
+//! Which earlier bytes a copy may bring back unasked.
 //!
-//! The marks hold while the copy's last delivery there is what it last had. So a download of anyone's later
+//! It may undo what only its own deliveries have done at a path. Those marks hold while the copy's last delivery there is what it last had. So a download of anyone's later
 //! work ends them, without a word in the record.
 
-use countdown_model::Hash;
+use countdown_model::{Hash, SharePath};
 
 use super::marks::Mark;
 use super::record::{Place, Record};
@@ -31,6 +31,33 @@ impl Record {
         }
         self.add(place, hash.map_or(Mark::FOLDER, Mark::file).delivered());
     }
+
+    /// Drops the marks of a folder, or else of a file, that both the copy and the share have lost. If the user
+    /// took the file away, it may have been renamed, so its bytes are remembered.
+    pub fn forget(&mut self, place: Place, is_a_folder: bool, is_by_user: bool) {
+        let all = self.marks_at(place).map(|it| it.1);
+        for mark in Vec::from_iter(all.filter(|it| it.has_content() != is_a_folder)) {
+            self.remove(place, mark);
+            if is_by_user && !is_a_folder {
+                self.add(lost_files(), mark.past());
+            }
+        }
+    }
+
+    /// Whether these bytes are those of a file that the share lost while the user had it under no known name.
+    pub fn may_be_renamed(&self, hash: Hash) -> bool {
+        self.has(lost_files(), Mark::file(hash).past())
+    }
+
+    /// Call it once the whole copy has been submitted.
+    pub fn end_renames(&mut self) {
+        let all = Vec::from_iter(self.marks_at(lost_files()));
+        all.into_iter().for_each(|(_, mark, _)| self.remove(lost_files(), mark));
+    }
+}
+
+fn lost_files() -> Place {
+    Place::of(&SharePath::root(), false).of_own_past()
 }
 
 /// A folder's mark stands for no file.

@@ -429,7 +429,9 @@ impl Record {
 
 impl Marks {
     fn places_with_content(&self) -> Vec<Place> {
-        let marks = self.all.keys().filter(|(_, mark)| Mark(*mark).has_content());
+        let marks = self.all.keys().filter(|(_, mark)| {
+            Mark(*mark).has_content() || Mark(*mark).content() == Mark::FOLDER.content()
+        });
         marks.map(|(place, _)| Place::from_key(*place)).collect()
     }
 

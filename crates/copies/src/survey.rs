@@ -1,8 +1,9 @@
 //! Finds what may have changed in a copy, at the cost of one `stat` for each file.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
+use std::iter::successors;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -19,10 +20,10 @@ use super::item::{Item, ItemKind};
 pub struct Survey {
     /// What is new, and the files that may have changed. In the order of their paths.
     pub suspects: Vec<Item>,
-    /// The files that the copy has had, and lacks. In order.
+    /// The files and links that the copy has had, and lacks. In order.
     pub missing: Vec<SharePath>,
-    /// The same for links.
-    pub missing_links: Vec<SharePath>,
+    /// The same for folders, also those whose names a file has taken.
+    pub missing_folders: BTreeSet<SharePath>,
     /// The missing files that a download was bringing when it was cut off. In order.
     pub unfinished: Vec<SharePath>,
 }
@@ -39,7 +40,8 @@ impl Fetched {
     pub fn survey(&self, within: &[Spelled]) -> Result<Survey, Refusal> {
         let index = self.indexed();
         let (mut survey, mut seen) = (Survey::default(), HashSet::new());
-        for item in items_at(&self.top, within)? {
+        let (items, folders) = items_at(&self.top, within)?;
+        for item in items {
             let path = item.path.path();
             if !seen.insert(self.key(path)) {
                 let why = format!("two names for `{path}` differ only in Unicode form; rename one");
@@ -57,15 +59,23 @@ impl Fetched {
         };
         for (path, row) in index.iter().filter(|it| is_missing(it.0)) {
             match row.state {
-                State::Leaving => {}
-                State::Link => survey.missing_links.push(path.clone()),
+                State::Leaving | State::Folder => {}
                 _ if self.is_in_doubt(path) => survey.unfinished.push(path.clone()),
                 _ => survey.missing.push(path.clone()),
             }
         }
         survey.unfinished.sort_unstable();
         survey.missing.sort_unstable();
-        survey.missing_links.sort_unstable();
+        let folders = HashSet::<_>::from_iter(folders.iter().map(|it| self.key(it)));
+        let had = index.iter().filter(|(path, row)| {
+            row.state == State::Folder && self.has_folder(path) && !self.is_unconfirmed(path)
+        });
+        let above = survey.missing.iter().flat_map(|it| successors(it.parent(), SharePath::parent));
+        let mut lost = BTreeSet::from_iter(had.map(|it| it.0.clone()).chain(above));
+        lost.retain(|path| {
+            within.iter().any(|it| path.is_within(it.path())) && !folders.contains(&self.key(path))
+        });
+        survey.missing_folders = lost;
         survey.suspects.sort_unstable_by(|one, other| one.path.cmp(&other.path));
         Ok(survey)
     }
@@ -84,7 +94,8 @@ impl Fetched {
     }
 }
 
-fn items_at(top: &Path, within: &[Spelled]) -> Result<Vec<Item>, Refusal> {
+/// With the paths of all folders.
+fn items_at(top: &Path, within: &[Spelled]) -> Result<(Vec<Item>, Vec<SharePath>), Refusal> {
     let mut start = Listing::default();
     for path in within {
         let local = top.join(path.text());
@@ -95,14 +106,16 @@ fn items_at(top: &Path, within: &[Spelled]) -> Result<Vec<Item>, Refusal> {
         }
     }
     let Listing { mut items, mut folders } = start;
+    let mut all = Vec::new();
     while !folders.is_empty() {
+        all.extend(folders.iter().map(|it| it.0.path().clone()));
         for listing in map_on_all_cores(std::mem::take(&mut folders), list) {
             let listing = listing?;
             items.extend(listing.items);
             folders.extend(listing.folders);
         }
     }
-    Ok(items)
+    Ok((items, all))
 }
 
 fn list((path, local): (Spelled, PathBuf)) -> Result<Listing, Refusal> {

@@ -53,15 +53,25 @@ pub enum Replace {
     Any,
     /// Like [`Self::Own`], for a name that the writer's fetched folder has never had.
     NewToCopy,
+    /// Only a folder, once the same delivery has deleted all that is in it. A deletion leaves any other folder
+    /// as it is. It needs the right to overwrite.
+    WasFolder,
+    /// Like [`Self::Nothing`], below a file or link that the same delivery deletes.
+    BelowDeleted,
 }
 
 impl Replace {
     pub fn names_a_hash(self) -> bool {
         matches!(self, Self::If(_) | Self::Was(_))
     }
+
+    /// Whether it says just what the writer's copy last had at the path.
+    pub fn is_exact(self) -> bool {
+        matches!(self, Self::Nothing | Self::Was(_) | Self::WasFolder | Self::BelowDeleted)
+    }
 }
 
-/// What a copy remembers of a file that it has fetched or delivered.
+/// What a copy remembers of a file that it has fetched or delivered, or of a [link](link_hash).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Base {
     pub hash_start: [u8; 10],
@@ -106,7 +116,7 @@ pub enum Action {
     Write(Content),
     /// An empty folder. The folders above any path are made unasked.
     MakeFolder,
-    /// Of a file.
+    /// Of a file, or of what the change's [`Replace`] names.
     Delete,
 }
 
@@ -191,6 +201,11 @@ pub enum FromReceiver {
 pub fn is_a_hidden_name(name: impl AsRef<OsStr>) -> bool {
     let name = name.as_ref().as_encoded_bytes();
     [STAGED_PREFIX, REPLACED_PREFIX].iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+}
+
+/// Stands for a link as a file's hash does for the file.
+pub fn link_hash(target: &[u8]) -> Hash {
+    Hash(blake3::derive_key("countdown copy link", target))
 }
 
 pub fn require_short_message(message: &str) -> Result<(), Refusal> {

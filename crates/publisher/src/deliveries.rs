@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::Share;
 use super::changes::Undeliverable;
-use super::hashes::{newest_frames, newest_hashes};
+use super::hashes::{found_of, newest_frames, newest_hashes};
 use super::round::{Round, proposal};
 use super::turn::PublishingTurn;
 use crate::context::Context;
@@ -76,9 +76,8 @@ impl Owner for Deliveries {
         let (share, suspects) = tokio::try_join!(self.client.share(share.clone()), suspects)?;
         on_a_thread(async move || {
             let file_in = |root| {
-                let kind = library.catalog(share.id, root)?.kind_of(&path)?;
                 Ok::<_, LibraryError>(
-                    kind.and_then(|it| it.file()).map(|it| (it.hash, it.attributes.executable)),
+                    library.catalog(share.id, root)?.kind_of(&path)?.map(found_of),
                 )
             };
             let newest = file_in(share.newest.root)?;

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use countdown_client::{Client, Listed};
-use countdown_content::Kind;
+use countdown_content::{FileEntry, Kind};
+use countdown_model::delivery::{Content, link_hash};
 use countdown_model::{Name, Refusal, Scope, SharePath};
-use countdown_receiver::Hashes;
+use countdown_receiver::{Found, Hashes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::contents::{Contents, with_contents};
@@ -17,7 +18,7 @@ const LOOKUPS: usize = 16;
 /// How many versions may replace the one that is being looked at.
 const TRIES: usize = 64;
 
-/// The files and folders that it has at `paths`. It blocks between its awaits.
+/// What it has at `paths`. It blocks between its awaits.
 pub(super) async fn newest_hashes(
     context: &Context,
     client: &Client,
@@ -71,13 +72,23 @@ async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Re
                 kind => Some(kind?),
             },
         };
-        let kind = kind.filter(|it| !matches!(it, Kind::Link(_)));
-        Ok::<_, Refusal>(kind.map(|kind| (path, kind.file().map(|it| it.hash))))
+        Ok::<_, Refusal>(kind.map(|it| (path, found_of(it))))
     };
     let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
     let mut found: Hashes = found.try_filter_map(async |it| Ok(it)).try_collect().await?;
-    found.insert(SharePath::root(), None);
+    found.insert(SharePath::root(), Found::Folder);
     Ok(found)
+}
+
+/// All of `kind` but its time.
+pub(super) fn found_of(kind: Kind) -> Found {
+    match kind {
+        Kind::Folder(_) => Found::Folder,
+        Kind::Link(link) => Found::Link(link_hash(link.target().as_bytes())),
+        Kind::File(FileEntry { size, hash, attributes, .. }) => {
+            Found::File(Some(Content { size, hash, executable: attributes.executable }))
+        }
+    }
 }
 
 async fn frames_in(version: &Contents, frames: &Scope) -> Result<Vec<SharePath>, Refusal> {

@@ -35,6 +35,8 @@ pub(crate) struct Terms {
     pub replaceable: Replaceable,
     /// For a deletion: it fails if the share has lost the file already.
     pub must_be_there: bool,
+    /// The path has a folder afterwards, or may keep one that the share has others' files in.
+    pub may_be_folder: bool,
     pub reverting: Reverting,
 }
 
@@ -60,18 +62,22 @@ impl Batch {
         changes: &[Change],
     ) -> Result<Vec<SharePath>, LibraryError> {
         let is_allowed = |change: &Change| match self.wanted.get(&change.path) {
-            Some(terms) => terms.replaceable.allows(change),
+            Some(terms) => terms.replaceable.allows(change, terms.may_be_folder),
             None => change.is_an_addition(),
         };
         let mut faults =
             Vec::from_iter(changes.iter().filter(|it| !is_allowed(it)).map(|it| it.path.clone()));
-        let changed = HashSet::<_>::from_iter(changes.iter().map(|it| &it.path));
-        for (path, Terms { action, must_be_there, .. }) in &self.wanted {
+        let taken = changes.iter().filter(|it| !it.is_an_addition());
+        let taken = HashSet::<_>::from_iter(taken.map(|it| &it.path));
+        for (path, Terms { action, must_be_there, may_be_folder, .. }) in &self.wanted {
             let has_it = match (action, version.kind_of(path)?) {
                 // A disk may set the executable bit as it likes.
                 (Action::Write(it), Some(Kind::File(file))) => file.content() == (it.size, it.hash),
                 (Action::MakeFolder, Some(Kind::Folder(_))) => true,
-                (Action::Delete, None) => !must_be_there || changed.contains(path),
+                (Action::Delete, Some(Kind::Folder(_))) if *may_be_folder => {
+                    !must_be_there || taken.contains(path)
+                }
+                (Action::Delete, None) => !must_be_there || taken.contains(path),
                 _ => false,
             };
             faults.extend((!has_it).then(|| path.clone()));

@@ -1,28 +1,27 @@
 //! Says who has changed a path, to a writer whose copy is behind there.
 
+use countdown_model::Refusal;
 use countdown_model::delivery::Replace;
-use countdown_model::{Hash, Refusal};
 
-use crate::sender::{Cause, Overtaken, Sender};
+use crate::rules::Found;
+use crate::sender::{Overtaken, Sender};
 
 impl Overtaken {
     /// Only a writer that may also read the path learns who.
     pub async fn explained_to(self, sender: &Sender) -> Refusal {
-        let Self { path, expected, cause, refusal } = self;
+        let Self { path, expected, is_obstructed, refusal } = self;
         let (share, owner) = (&sender.store.area.share, &sender.owner);
         if !sender.may_read().await {
             return refusal;
-        } else if cause == Cause::Obstacle {
+        } else if is_obstructed {
             return Refusal::BadInput(format!(
-                "a folder or a link is at `{path}`, or a file or a link is on the way there; use another \
-                 name. A file that is to become a folder must first be deleted by a `submit` of its own"
+                "a folder or a link is at `{path}`, or a file or a link is on the way there, and this does not \
+                 delete all of that; use another name, or move yours away and run `get --delete`"
             ));
         }
         let Ok(newest) = owner.hashes(share, vec![path.clone()]).await else { return refusal };
         let found = newest.get(&path).copied();
-        if found == Some(None) {
-            return refusal;
-        } else if cause != Cause::Mode && is_as_expected(expected, found.flatten()) {
+        if is_as_expected(expected, found) {
             return Refusal::BadInput(format!(
                 "the receiver's folder has another `{path}` than the share; ask an \
                  owner to share that folder or bring it up to date"
@@ -35,7 +34,7 @@ impl Overtaken {
         };
         let did = match (found, expected) {
             (None, _) => "deleted",
-            (_, Replace::Was(_)) => "changed",
+            (_, Replace::Was(_) | Replace::WasFolder) => "changed",
             _ => "added",
         };
         Refusal::BadInput(format!(
@@ -45,9 +44,12 @@ impl Overtaken {
     }
 }
 
-fn is_as_expected(expected: Replace, found: Option<Hash>) -> bool {
-    match expected {
-        Replace::Was(base) => found.is_some_and(|it| base.has_bytes(it)),
+fn is_as_expected(expected: Replace, found: Option<Found>) -> bool {
+    match (expected, found) {
+        (Replace::Was(base), Some(Found::File(Some(file)))) => base.is(file),
+        (Replace::Was(base), Some(Found::Link(hash))) => base.has_bytes(hash),
+        (Replace::Was(_), _) => false,
+        (Replace::WasFolder, _) => found == Some(Found::Folder),
         _ => found.is_none(),
     }
 }

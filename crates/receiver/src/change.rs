@@ -22,7 +22,7 @@ use crate::notes::{Entry, Written};
 use crate::owner::require_disks;
 use crate::renames::rename_if_free;
 use crate::rules::{Claim, Found, Verdict};
-use crate::sender::{Cause, Sender, Stop};
+use crate::sender::{Sender, Stop};
 use crate::spot::{Hashed, Spot, status_of};
 use crate::staged::Staged;
 use crate::{disk, disowned, old_areas};
@@ -42,6 +42,8 @@ pub struct Change {
     hashed: Hashed,
     /// What the author has written at the path through other receivers, once they have been asked.
     written_elsewhere: Option<Vec<Written>>,
+    /// What the share has at the path, once that has been asked.
+    shared: Option<Found>,
 }
 
 /// One look at a change's path.
@@ -50,6 +52,8 @@ pub struct Judged {
     pub claim: Claim,
     pub found: Found,
     pub verdict: Verdict,
+    /// What the share has, if the verdict goes by that. The folder must then prove to be merely behind.
+    pub shared: Option<Found>,
 }
 
 /// What a change's first unit has led to.
@@ -57,13 +61,14 @@ enum Begun {
     Staged(Box<Staged>),
     /// It needs no bytes.
     Ready,
-    /// The name is taken, and the other receivers have yet to say by whom.
+    /// See [`Change::is_in_doubt`].
     InDoubt,
 }
 
 impl Change {
     pub fn new(sender: Arc<Sender>, path: Spelled, action: Action, replace: Replace) -> Self {
-        let (may_revert, moved_from, staged, hashed, written_elsewhere) = Default::default();
+        let (may_revert, moved_from, staged, hashed, written_elsewhere, shared) =
+            Default::default();
         Self {
             sender,
             path,
@@ -74,6 +79,7 @@ impl Change {
             staged,
             hashed,
             written_elsewhere,
+            shared,
         }
     }
 
@@ -83,7 +89,7 @@ impl Change {
         loop {
             let permit = self.sender.writer.permit().await;
             match self.on_disk(move |this| this.take_name(permit)).await? {
-                Begun::InDoubt => self.ask_other_receivers().await,
+                Begun::InDoubt => self.clear_up().await?,
                 Begun::Ready => return Ok(None),
                 Begun::Staged(staged) if staged.length == 0 && !first.is_empty() => {
                     return self.append(staged, first).await.map(Some);
@@ -184,28 +190,44 @@ impl Change {
             && (self.sender.writer.rights == Rights::Overwrite || is_own()))
     }
 
-    /// Whether the verdict may change once the other receivers are asked.
+    /// Whether the verdict may change once the share or the other receivers are asked.
     pub fn is_in_doubt(&self, judged: &Judged) -> bool {
-        judged.verdict == Verdict::Conflict
-            && matches!(judged.found, Found::File(_))
-            && self.written_elsewhere.is_none()
+        match (judged.verdict, judged.found) {
+            (Verdict::Conflict | Verdict::Repeat, Found::File(_) | Found::Nothing)
+                if self.goes_by_share() =>
+            {
+                self.shared.is_none()
+            }
+            (Verdict::Conflict, Found::File(_)) => self.written_elsewhere.is_none(),
+            _ => false,
+        }
     }
 
-    pub async fn ask_other_receivers(&mut self) {
-        self.written_elsewhere =
-            Some(self.sender.other_receivers.written_at(self.path.path()).await);
+    /// Another owner may have published since the folder was last brought up to date.
+    fn goes_by_share(&self) -> bool {
+        self.replace.is_exact() && self.sender.writer.rights == Rights::Overwrite
+    }
+
+    pub async fn clear_up(&mut self) -> Result<(), Refusal> {
+        let (sender, path) = (&self.sender, self.path.path());
+        if self.goes_by_share() {
+            let shared = sender.hashes.submit(path.clone()).await?;
+            self.shared = Some(shared.get(path).copied().unwrap_or(Found::Nothing));
+        } else {
+            self.written_elsewhere = Some(sender.other_receivers.written_at(path).await);
+        }
+        Ok(())
     }
 
     /// For a conflict.
     pub fn refusal(&self, judged: &Judged) -> Stop {
         let path = self.path.path();
         if !self.is_a_path_on_disk(&judged.spot) {
-            let cause = match judged.found {
-                Found::Folder | Found::Obstacle => Cause::Obstacle,
-                found if judged.claim.differs_in_mode(found) => Cause::Mode,
-                _ => Cause::Bytes,
+            let is_obstructed = match judged.found {
+                Found::Link(_) => !self.replace.names_a_hash(),
+                found => !matches!(found, Found::Nothing | Found::File(_)),
             };
-            return Stop::conflict(path, self.replace, cause, judged.claim.refusal(path));
+            return Stop::conflict(path, self.replace, is_obstructed, judged.claim.refusal(path));
         }
         Refusal::BadInput(format!(
             "`{}` is a path on the receiver's disk; grant and put paths from the top of the share",
@@ -332,7 +354,9 @@ impl Change {
             || self.is_a_path_on_disk(&spot)
         {
             true => Found::Obstacle,
-            false => spot.found(|size| claim.compares(size), &mut self.hashed)?,
+            false => {
+                spot.found(|size| claim.compares(size) || self.shared.is_some(), &mut self.hashed)?
+            }
         };
         if let Replace::Was(base) = replace
             && claim.differs_in_mode(found)
@@ -340,7 +364,10 @@ impl Change {
         {
             claim.replace = Replace::Was(Base { executable: None, ..base });
         }
-        Ok(Judged { verdict: claim.verdict(found), spot, claim, found })
+        let behind = self.shared.and_then(|it| Some((claim.verdict_behind(found, it)?, it)));
+        let (verdict, shared) =
+            behind.map_or((claim.verdict(found), None), |it| (it.0, Some(it.1)));
+        Ok(Judged { verdict, spot, claim, found, shared })
     }
 
     /// What the author last wrote at the path, unless someone else has written there since.

@@ -18,7 +18,7 @@ use crate::spot::{Spot, names_in};
 
 pub struct Delivery {
     pub sender: Arc<Sender>,
-    /// No path is within another.
+    /// In the order in which the folder needs them: first the deletions, each before that of its folder.
     pub changes: Vec<Change>,
     pub message: String,
     pub name: Option<DeliveryName>,
@@ -65,7 +65,17 @@ impl Delivery {
             }
             let above = path.lineage().filter(|it| *it != path.as_str());
             for (above, its) in above.filter_map(|it| changes.get_key_value(it)) {
-                if its.action != Action::MakeFolder || change.action == Action::Delete {
+                let changes_kind = match change.action {
+                    Action::Delete => its.replace == Replace::WasFolder,
+                    _ => {
+                        its.action == Action::Delete
+                            && change.replace == Replace::BelowDeleted
+                            && its.replace.names_a_hash()
+                    }
+                };
+                if changes_kind {
+                    continue;
+                } else if its.action != Action::MakeFolder || change.action == Action::Delete {
                     let why =
                         format!("one delivery cannot change both `{above}` and `{path}`; make two");
                     return Err(Refusal::BadInput(why));
@@ -74,7 +84,14 @@ impl Delivery {
             }
         }
         changes.retain(|path, _| !implied.contains(path));
-        Ok(Self { sender, changes: changes.into_values().collect(), message, name })
+        let (deletions, others): (Vec<_>, Vec<_>) =
+            changes.into_values().partition(|it| it.action == Action::Delete);
+        Ok(Self {
+            sender,
+            changes: deletions.into_iter().rev().chain(others).collect(),
+            message,
+            name,
+        })
     }
 
     /// Does all that may take long before the turn: it hashes what is in the way, asks who wrote that, and
@@ -100,7 +117,7 @@ impl Delivery {
         })
         .await??;
         for at in in_doubt {
-            this.changes[at].ask_other_receivers().await;
+            this.changes[at].clear_up().await?;
         }
         for folder in folders {
             this.sender.pay_for_folder(&folder).await?;

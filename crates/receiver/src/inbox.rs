@@ -17,7 +17,7 @@ pub struct Inbox {
     pub store: Arc<Store>,
     pub excludes: Batches<(), Arc<Excludes>>,
     /// What the newest version has at a path.
-    pub hashes: Batches<SharePath, Arc<Hashes>>,
+    pub hashes: Arc<Batches<SharePath, Arc<Hashes>>>,
     mirrors: Batches<Vec<AwaitedFile>, Arc<Unmirrored>>,
     pub publishing: mpsc::UnboundedSender<Ready>,
 }
@@ -34,7 +34,7 @@ impl Inbox {
         let hashes = Batches::start(move |paths| hashes(both.0.clone(), both.1.clone(), paths));
         let both = (store.clone(), owner.clone());
         let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
-        Self { store, excludes, hashes, mirrors, publishing }
+        Self { store, excludes, hashes: hashes.into(), mirrors, publishing }
     }
 
     /// Writers wait together, and each is answered for its own files. Those that fail wait once more, so that a

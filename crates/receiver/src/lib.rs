@@ -76,6 +76,7 @@ pub use self::leftovers::Leftovers;
 use self::other_receivers::{OtherReceivers, WrittenFiles};
 pub use self::owner::{Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;
+pub use self::rules::Found;
 use self::sender::Sender;
 use self::session::Gate;
 use self::store::Store;
@@ -193,6 +194,7 @@ impl Receiver {
             edits: cap.other_half.is_some(),
             arrival,
             other_receivers,
+            hashes: inbox.hashes.clone(),
             has_paid: false.into(),
         });
         Ok(Gate { scope: scope.clone(), excludes, inbox, sender })

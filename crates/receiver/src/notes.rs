@@ -33,6 +33,9 @@ pub struct Step {
     pub staged: Option<Hidden>,
     /// The file that it may replace or delete, and the name under which that is kept.
     pub replaces: Option<(Seen, String)>,
+    /// Whether a folder must first leave the path. Earlier steps empty it.
+    #[serde(default)]
+    pub removes_folder: bool,
     /// Whether the version changes the path, so that the path shows whether the version was accepted.
     pub is_news: bool,
 }
@@ -234,6 +237,7 @@ pub mod tests {
             action: Action::Write(content),
             staged: None,
             replaces: None,
+            removes_folder: false,
             is_news: true,
         };
         let (group, request) = (GroupId::default(), RequestName::from_random(rand::random()));

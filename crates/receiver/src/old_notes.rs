@@ -32,8 +32,9 @@ pub fn settle(store: &Store, shared: Option<&Hashes>) -> io::Result<Vec<SharePat
     let (places, mut entries, mut taken_back) = (whereabouts(store, &notes)?, vec![], vec![]);
     for note in notes {
         let kept = replaced.iter().map(|it| it.join(&note.kept_as)).find(|it| it.exists());
-        let stays = shared
-            .map_or(kept.is_none(), |it| it.get(&note.path) == Some(&Some(note.content.hash)));
+        let stays = shared.map_or(kept.is_none(), |it| {
+            it.get(&note.path).and_then(|it| it.hash()) == Some(note.content.hash)
+        });
         let mut modified = None;
         if let Some(place) = places.get(&note.path) {
             let spot = Spot::find(&store.layout, &place.into())?;

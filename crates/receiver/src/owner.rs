@@ -7,16 +7,17 @@ use std::sync::Arc;
 
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
+use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_publishing::Excludes;
 use countdown_wire::async_trait;
 
 use crate::batch::Batch;
 use crate::disk::MISSING_DISK;
+use crate::rules::Found;
 use crate::store::Store;
 
-/// `None` stands for a folder. It has the top one, unless the share has ended.
-pub type Hashes = BTreeMap<SharePath, Option<Hash>>;
+/// What a version has at some paths. It has the top folder, unless the share has ended.
+pub type Hashes = BTreeMap<SharePath, Found>;
 
 /// Why there is no new version.
 pub struct Unpublished {
@@ -50,7 +51,7 @@ pub trait Owner: Send + Sync + 'static {
         path: &SharePath,
     ) -> Result<Option<SharePath>, Refusal>;
 
-    /// The files and folders that the newest version has at `paths`.
+    /// What the newest version has at `paths`.
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal>;
 
     /// The files that the newest version has among the `frames`.

@@ -3,26 +3,31 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 
 use countdown_model::SharePath;
-use countdown_model::delivery::Action;
+use countdown_model::delivery::{Action, is_a_hidden_name};
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 use crate::disowned;
 use crate::hidden::Hidden;
 use crate::notes::{Entry, Intent, Step};
 use crate::renames::{rename_if_free, replace};
-use crate::spot::Spot;
+use crate::spot::{Spot, names_in};
 use crate::store::Store;
 
 /// False if the owner has put something else at the path since it was judged. That stays, as an ordinary
 /// conflict, and the share is served from the staged file.
 pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
     let placed = || match step.action {
+        _ if step.removes_folder && !remove_folder(store, step)? => Ok(false),
         Action::Write(_) => place_file(store, step),
         Action::MakeFolder => {
             let mut spot = Spot::reach(&store.layout, &step.path)?;
+            if let Some((_, kept)) = step.replaces.as_ref().filter(|it| Some(it.0) == spot.seen()) {
+                rename_if_free(spot.at(), spot.beside(kept))?;
+            }
             spot.make_folder().map(|()| spot.is_a_folder())
         }
         Action::Delete => {
@@ -37,6 +42,26 @@ pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
     };
     let (path, share) = (&step.path, &store.area.share);
     placed().map_err(|it| io::Error::new(it.kind(), format!("`{path}` of `{share}`: {it}")))
+}
+
+/// False if the owner has put something in it. Its hidden files move up, where a prune or a settling finds them.
+fn remove_folder(store: &Store, step: &Step) -> io::Result<bool> {
+    let spot = Spot::find(&store.layout, &step.path)?;
+    if !(spot.is_last && spot.is_a_folder()) {
+        return Ok(true);
+    }
+    let folder = spot.open()?;
+    for name in names_in(&folder)?.iter().filter(|it| is_a_hidden_name(it)) {
+        match rename_if_free((folder.as_fd(), name.as_ref()), spot.beside(name)) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
+            moved => moved?,
+        }
+    }
+    match spot.remove_folder() {
+        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
+        removed => removed.map(|()| true),
+    }
 }
 
 fn place_file(store: &Store, step: &Step) -> io::Result<bool> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use countdown_model::delivery::{Action, CHANGES, Replace, Spelled};
+use countdown_model::delivery::{Action, CHANGES, Content, Replace, Spelled, is_a_hidden_name};
 use countdown_model::writing::DELIVERIES_PER_VERSION;
 use countdown_model::{Refusal, SharePath, writing};
 use countdown_publishing::{Overlaid, Overlay};
@@ -18,9 +18,9 @@ use crate::hidden::replaced_name;
 use crate::locks::Lock;
 use crate::notes::Step;
 use crate::owner::{Hashes, require_disks};
-use crate::rules::Verdict;
+use crate::rules::{Found, Replaceable, Verdict};
 use crate::sender::Stop;
-use crate::spot::Spot;
+use crate::spot::{Spot, names_in};
 use crate::store::Store;
 
 /// A delivery that the folder can take as it is now.
@@ -44,6 +44,10 @@ struct Wanted {
     path: Spelled,
     terms: Terms,
     source: Overlaid,
+    /// What the folder has, if the share has something later.
+    behind: Option<Option<Content>>,
+    /// Whether the change above or below it says all that the overlay needs.
+    is_implied: bool,
 }
 
 /// The paths that a version has so far. Only a file that is there already can be in two of its deliveries.
@@ -134,12 +138,23 @@ fn plan_one(
     let paths = delivery.changes.iter().map(|it| (it.path.path().clone(), it.action));
     require_disks(&*sender.owner, &sender.store, paths).map_err(disk::refusal)?;
     let (mut new_names, is_alone) = (NewNames::default(), delivery.changes.len() == 1);
+    let mut going = HashSet::new();
     for change in &mut delivery.changes {
         let path = change.path.path().clone();
         let failed = |error| disk::refusal(sender.with_path(&path, error));
-        let judged = change.judge().map_err(failed)?;
+        let mut judged = change.judge().map_err(failed)?;
+        if !is_cleared(&path, &judged, &going).map_err(failed)? {
+            if change.action == Action::Delete {
+                continue;
+            }
+            judged.verdict = Verdict::Conflict;
+        }
+        going.extend((change.action == Action::Delete).then(|| path.clone()));
         let is_there = judged.verdict == Verdict::Repeat;
-        if is_there && change.action == Action::MakeFolder && shared.get(&path) == Some(&None) {
+        if is_there
+            && change.action == Action::MakeFolder
+            && shared.get(&path) == Some(&Found::Folder)
+        {
             continue;
         }
         if claims.meet(&path) && !(is_there && claims.paths.get(&path) == Some(&true)) {
@@ -163,13 +178,48 @@ fn plan_one(
         plan.add(change, &judged, spelled, is_alone).map_err(failed)??;
     }
     // A file that is written may be a deleted one under a new name, edited or not.
-    let writes = plan.steps.iter().any(|it| it.0.action.content().is_some());
-    for Wanted { path, source, terms } in &mut plan.wanted {
+    let is_news = |it: &Wanted| it.source != Overlaid::AsItIs || it.behind.is_some();
+    let writes = plan.wanted.iter().any(|it| it.terms.action.content().is_some() && is_news(it));
+    let all = Claims::of(plan.wanted.iter().map(|it| it.path.path().clone()));
+    let made = Claims::of(
+        plan.wanted
+            .iter()
+            .filter(|it| it.source != Overlaid::Deleted)
+            .map(|it| it.path.path().clone()),
+    );
+    for Wanted { path, source, terms, is_implied, .. } in &mut plan.wanted {
         terms.must_be_there &= writes;
+        if *source == Overlaid::Deleted {
+            let is_made = made.above.contains(path.path().as_str());
+            let is_in_another = path
+                .path()
+                .parent()
+                .is_some_and(|it| it.lineage().any(|it| all.paths.contains_key(it)));
+            (terms.may_be_folder, *is_implied) =
+                (terms.may_be_folder || is_made, is_made || is_in_another);
+        }
         claims.add(path.path(), *source == Overlaid::AsItIs);
     }
     claims.new_names.append(new_names);
     Ok(Some(plan))
+}
+
+/// False if a change needs a folder to be emptied, or a file to leave its way, and not all of that is `going`.
+fn is_cleared(path: &SharePath, judged: &Judged, going: &HashSet<SharePath>) -> io::Result<bool> {
+    let Judged { spot, verdict, found, .. } = judged;
+    Ok(match (verdict, found) {
+        (Verdict::Replace, Found::Folder) => {
+            let goes = |name: &String| {
+                let child = format!("{}/{name}", path.as_str()).parse::<SharePath>();
+                is_a_hidden_name(name) || child.is_ok_and(|it| going.contains(&it))
+            };
+            !spot.is_a_mount_point()? && names_in(&spot.open()?)?.iter().all(goes)
+        }
+        (Verdict::Create, Found::FileOnTheWay) => {
+            spot.missing_above(path).next().is_some_and(|it| going.contains(it))
+        }
+        _ => true,
+    })
 }
 
 impl Plan {
@@ -227,13 +277,15 @@ impl Plan {
         if *verdict != Verdict::Repeat {
             spot.require_leave_to_rename()?;
             let kept = || replaced_name(path.path(), store.group, &store.area.share);
+            let removes_folder = judged.found == Found::Folder;
             let step = Step {
                 cap,
                 author: Some(sender.author),
                 path: path.clone(),
                 action,
                 staged: change.staged.clone(),
-                replaces: spot.seen().map(|seen| (seen, kept())),
+                replaces: spot.seen().filter(|_| !removes_folder).map(|seen| (seen, kept())),
+                removes_folder,
                 is_news: false,
             };
             let was_own =
@@ -248,13 +300,13 @@ impl Plan {
             Reverting::AsForOwner
         };
         let must_be_there = action == Action::Delete && matches!(claim.replace, Replace::Was(_));
-        let terms = Terms {
-            action,
-            replaceable: claim.replaceable(judged.found),
-            must_be_there,
-            reverting,
-        };
-        self.wanted.push(Wanted { path, terms, source });
+        let may_be_folder = claim.replace == Replace::WasFolder
+            || (action == Action::MakeFolder && claim.replace.is_exact());
+        let replaceable = judged.shared.map_or(claim.replaceable(judged.found), Replaceable::just);
+        let terms = Terms { action, replaceable, must_be_there, may_be_folder, reverting };
+        let behind =
+            judged.shared.map(|_| if let Found::File(it) = judged.found { it } else { None });
+        self.wanted.push(Wanted { path, terms, source, behind, is_implied: false });
         Ok(Ok(()))
     }
 }
@@ -272,12 +324,16 @@ pub fn batch_of(store: &Arc<Store>, group: &[Planned]) -> Option<Batch> {
                 marks: delivery.marks(within, &places),
                 message: delivery.message.clone(),
                 // A repeat that changes nothing passes, also if the group has its name already.
-                name: delivery.name.filter(|_| !plan.steps.is_empty()),
+                name: delivery.name.filter(|_| {
+                    !plan.steps.is_empty() || plan.wanted.iter().any(|it| it.behind.is_some())
+                }),
             }
         };
+    let overlaid =
+        wanted.clone().filter(|it| !it.is_implied).map(|it| (it.path.clone(), it.source.clone()));
+    let behind = wanted.clone().filter_map(|it| Some((it.path.path().clone(), it.behind?)));
     Some(Batch {
-        overlay: Overlay::new(wanted.clone().map(|it| (it.path.clone(), it.source.clone())))?
-            .into(),
+        overlay: Overlay::new(overlaid)?.behind_at(behind).into(),
         deliveries: group.iter().zip(&places).map(for_the_group).collect(),
         wanted: wanted.map(|it| (it.path.path().clone(), it.terms)).collect(),
         store: store.clone(),

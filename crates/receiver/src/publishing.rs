@@ -22,7 +22,7 @@ use crate::locks::Lock;
 use crate::notes::Intent;
 use crate::owner::{Confirm, Hashes, Owner, Publisher, Unpublished, require_disks};
 use crate::planning::{self, Claims, Planned};
-use crate::sender::{Cause, Stop};
+use crate::sender::Stop;
 use crate::settling::{self, Settled};
 use crate::store::Store;
 use crate::{disk, folders, old_notes, placing, sweep};
@@ -232,7 +232,7 @@ impl Publishing {
                 drop(plan);
                 let stop = match is_outdated {
                     true => outdated(ready.delivery.paths().filter(|it| blamed.meet(it))).into(),
-                    false => Stop::conflict(&path, expected, Cause::Bytes, cannot_take(&path)),
+                    false => Stop::conflict(&path, expected, false, cannot_take(&path)),
                 };
                 ready.answer(Err(stop));
             }

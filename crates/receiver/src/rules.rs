@@ -5,15 +5,26 @@ use countdown_model::writing::Rights;
 use countdown_model::{FrameKind, Hash, Refusal, Scope, SharePath};
 use countdown_publishing::Change;
 
-/// What the receiver's folder has at a path.
+/// What the receiver's folder, or a version, has at a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
     Nothing,
     Folder,
-    /// A file, with its content if [`Claim::compares`] it.
+    /// A file, with its content if that was needed.
     File(Option<Content>),
-    /// A link or a special file, or anything but a folder on the way.
+    /// With its [hash](countdown_model::delivery::link_hash).
+    Link(Hash),
+    /// A file or a link has the name of a folder above the path.
+    FileOnTheWay,
+    /// Something that no delivery may touch, there or on the way.
     Obstacle,
+}
+
+impl Found {
+    /// That of a file.
+    pub fn hash(self) -> Option<Hash> {
+        if let Self::File(Some(content)) = self { Some(content.hash) } else { None }
+    }
 }
 
 /// What a writer asks for at one path, and what entitles it.
@@ -42,16 +53,32 @@ pub enum Replaceable {
     Nothing,
     File(Hash),
     AnyFile,
+    /// This must be there, with its executable bit.
+    Exactly(Content),
+    Folder,
 }
 
 impl Replaceable {
-    pub fn allows(self, change: &Change) -> bool {
+    /// For a writer that has named just what the share has.
+    pub fn just(shared: Found) -> Self {
+        match shared {
+            Found::File(Some(content)) => Self::Exactly(content),
+            Found::Link(_) => Self::AnyFile,
+            Found::Folder => Self::Folder,
+            _ => Self::Nothing,
+        }
+    }
+
+    pub fn allows(self, change: &Change, may_become_folder: bool) -> bool {
         let may_replace = match self {
             Self::Nothing => false,
             Self::File(hash) => change.replaces(hash),
-            Self::AnyFile => true,
+            Self::AnyFile => !change.replaces_a_folder(),
+            Self::Exactly(file) => return change.replaces_just(file.hash, file.executable),
+            Self::Folder => return change.is_an_addition() || change.replaces_a_folder(),
         };
-        change.is_an_addition() || (may_replace && change.involves_no_folder())
+        change.is_an_addition()
+            || (may_replace && (may_become_folder || change.involves_no_folder()))
     }
 }
 
@@ -64,6 +91,9 @@ impl Claim {
             (Replace::Any, _) if self.rights == Rights::Overwrite => Replaceable::AnyFile,
             (Replace::Any | Replace::Own | Replace::NewToCopy, _) => file(self.own),
             (_, Found::File(there)) if self.may_replace(there) => file(there),
+            (_, Found::Link(_) | Found::Folder) if self.verdict(found) == Verdict::Replace => {
+                Replaceable::just(found)
+            }
             _ => Replaceable::Nothing,
         }
     }
@@ -80,9 +110,9 @@ impl Claim {
         let is_anothers =
             || Self { replace: Replace::Own, ..*self }.verdict(found) == Verdict::Conflict;
         match self.replace {
-            Replace::Was(_) | Replace::Nothing | Replace::NewToCopy => true,
             Replace::Any => !is_alone && is_anothers(),
             Replace::Own | Replace::If(_) => false,
+            _ => true,
         }
     }
 
@@ -92,7 +122,20 @@ impl Claim {
             || (self.replace.names_a_hash() && self.rights == Rights::Overwrite)
     }
 
+    /// What to do in a folder that is merely behind: it has `found`, where the share has `shared`. `None` unless
+    /// the share has just what the writer expects.
+    pub fn verdict_behind(&self, found: Found, shared: Found) -> Option<Verdict> {
+        let is_behind = matches!(found, Found::Nothing | Found::File(Some(_))) && found != shared;
+        (is_behind && self.verdict(shared) != Verdict::Conflict).then(|| {
+            match (self.action, found) {
+                (Action::MakeFolder, Found::File(_)) => Verdict::Replace,
+                _ => Self { replace: Replace::Any, ..*self }.verdict(found),
+            }
+        })
+    }
+
     pub fn verdict(&self, found: Found) -> Verdict {
+        let may_overwrite = self.rights == Rights::Overwrite;
         match (self.action, found) {
             (Action::Delete, Found::Nothing) => Verdict::Repeat,
             (_, Found::Nothing) if self.replace.names_a_hash() => Verdict::Conflict,
@@ -104,7 +147,23 @@ impl Claim {
             (Action::Write(_) | Action::Delete, Found::File(there)) if self.may_replace(there) => {
                 Verdict::Replace
             }
-            _ => Verdict::Conflict,
+            _ => match (self.replace, found) {
+                (Replace::Was(_), Found::File(there))
+                    if may_overwrite && self.may_replace(there) =>
+                {
+                    Verdict::Replace
+                }
+                (Replace::Was(base), Found::Link(hash))
+                    if may_overwrite && base.has_bytes(hash) =>
+                {
+                    Verdict::Replace
+                }
+                (Replace::WasFolder, Found::Folder) if may_overwrite => Verdict::Replace,
+                (Replace::BelowDeleted, Found::FileOnTheWay) if self.action != Action::Delete => {
+                    Verdict::Create
+                }
+                _ => Verdict::Conflict,
+            },
         }
     }
 
@@ -114,7 +173,7 @@ impl Claim {
         let is_own = there.zip(self.own).is_some_and(|(there, own)| there.hash == own.hash);
         let is_entitled = is_own || self.rights == Rights::Overwrite;
         match self.replace {
-            Replace::Nothing => false,
+            Replace::Nothing | Replace::WasFolder | Replace::BelowDeleted => false,
             Replace::Own | Replace::NewToCopy => is_own,
             Replace::If(hash) => is_entitled && there.is_some_and(|it| it.hash == hash),
             Replace::Was(base) => is_entitled && there.is_some_and(|it| base.is(it)),
@@ -234,8 +293,15 @@ mod tests {
     }
 
     #[test]
-    fn no_right_replaces_a_link_or_changes_a_kind_and_every_repeat_succeeds() {
+    fn only_its_exact_base_replaces_a_link_or_changes_a_kind_and_every_repeat_succeeds() {
         for claim in claims() {
+            let is_named = (claim.replace, claim.rights)
+                == (Replace::Was(Base::of(content(2))), Rights::Overwrite);
+            let if_named = if is_named { Verdict::Replace } else { Verdict::Conflict };
+            assert_eq!(claim.verdict(Found::Link(content(2).hash)), if_named);
+            assert_eq!(claim.verdict(Found::FileOnTheWay), Verdict::Conflict);
+            let of_a_folder = Claim { replace: Replace::WasFolder, ..claim }.verdict(Found::Folder);
+            assert_eq!(of_a_folder == Verdict::Replace, claim.rights == Rights::Overwrite);
             assert_eq!(claim.verdict(Found::Obstacle), Verdict::Conflict);
             assert_eq!(claim.verdict(Found::Folder), Verdict::Conflict);
             assert_eq!(claim.verdict(Found::File(claim.action.content())), Verdict::Repeat);
@@ -245,6 +311,7 @@ mod tests {
             assert_eq!(verdicts, [Verdict::Repeat, Verdict::Conflict, Verdict::Conflict]);
             let folder = Claim { action: Action::MakeFolder, ..claim };
             assert_eq!(folder.verdict(Found::File(None)), Verdict::Conflict);
+            assert_eq!(folder.verdict(Found::File(Some(content(2)))), if_named);
             assert_eq!(folder.verdict(Found::Folder), Verdict::Repeat);
         }
     }

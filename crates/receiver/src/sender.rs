@@ -10,8 +10,9 @@ use countdown_model::{CapId, Outcome, Refusal, SharePath};
 use countdown_peer::{Permit, Writer};
 
 use crate::arrivals::Arrival;
+use crate::batches::Batches;
 use crate::other_receivers::OtherReceivers;
-use crate::owner::Owner;
+use crate::owner::{Hashes, Owner};
 use crate::store::Store;
 
 /// Why a request ends unconfirmed.
@@ -30,29 +31,24 @@ pub enum Stop {
 pub struct Overtaken {
     pub path: SharePath,
     pub expected: Replace,
-    pub cause: Cause,
+    /// The folder has neither a file there, nor room for one.
+    pub is_obstructed: bool,
     /// It tells nothing of what is there, or who put it there.
     pub refusal: Refusal,
 }
 
-/// How a path differs from what a change expected.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Cause {
-    /// It has other bytes, or none.
-    Bytes,
-    /// Only the executable bit differs.
-    Mode,
-    /// The folder has neither a file there, nor room for one.
-    Obstacle,
-}
-
 impl Stop {
     /// For a change at `path` that could not replace what it `expected`.
-    pub fn conflict(path: &SharePath, expected: Replace, cause: Cause, refusal: Refusal) -> Self {
+    pub fn conflict(
+        path: &SharePath,
+        expected: Replace,
+        is_obstructed: bool,
+        refusal: Refusal,
+    ) -> Self {
         match expected {
-            Replace::Was(_) | Replace::Nothing | Replace::NewToCopy => {
-                Self::Overtaken(Overtaken { path: path.clone(), expected, cause, refusal }.into())
-            }
+            _ if expected.is_exact() || expected == Replace::NewToCopy => Self::Overtaken(
+                Overtaken { path: path.clone(), expected, is_obstructed, refusal }.into(),
+            ),
             _ => Self::Refused(refusal),
         }
     }
@@ -78,6 +74,8 @@ pub struct Sender {
     pub edits: bool,
     pub arrival: Arrival,
     pub other_receivers: OtherReceivers,
+    /// What the newest version has at a path.
+    pub hashes: Arc<Batches<SharePath, Arc<Hashes>>>,
     /// Whether it has spent a unit since it last learned anything for nothing.
     pub has_paid: AtomicBool,
 }

@@ -349,7 +349,9 @@ impl Session {
             let inbox = inbox?;
             for AwaitedFile { path, hash, .. } in earlier {
                 delivery::require_writable(&(&path).into(), &writer.terms.scope)?;
-                if inbox.hashes.submit(path.clone()).await?.get(&path) != Some(&Some(hash)) {
+                if inbox.hashes.submit(path.clone()).await?.get(&path).and_then(|it| it.hash())
+                    != Some(hash)
+                {
                     let why = format!("`{path}` was replaced before the mirrors confirmed it");
                     return Err(Refusal::Unavailable(why).into());
                 }
@@ -376,8 +378,16 @@ impl Session {
         may_revert: bool,
     ) -> Result<Change, Refusal> {
         delivery::require_writable(&spelled, &self.writer.terms.scope)?;
-        let (path, is_folder) = (spelled.path(), action == Action::MakeFolder);
-        require_no_frame(path, is_folder, &self.writer.terms.scope)?;
+        let (path, is_folder) = (
+            spelled.path(),
+            action == Action::MakeFolder
+                || (action, replace) == (Action::Delete, Replace::WasFolder),
+        );
+        require_no_frame(
+            path,
+            is_folder || replace == Replace::WasFolder,
+            &self.writer.terms.scope,
+        )?;
         let Gate { scope, excludes, sender, .. } = self.gate()?;
         if !scope.covers(path) {
             return Err(Refusal::NotHere);

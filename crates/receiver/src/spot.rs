@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use countdown_model::delivery::{Content, Spelled, is_a_hidden_name};
+use countdown_model::delivery::{Content, Spelled, is_a_hidden_name, link_hash};
 use countdown_model::{Hash, SharePath};
 use countdown_publishing::Excludes;
 use rustix::fs::{Access, AtFlags, Dir, FileType, Mode, OFlags, Stat};
@@ -119,6 +119,11 @@ impl Spot {
                 }
                 Found::File(hashed.map(|(_, content)| content))
             }
+            FileType::Symlink if self.is_last => {
+                let target = rustix::fs::readlinkat(&self.folder, &self.name, Vec::new())?;
+                Found::Link(link_hash(target.as_bytes()))
+            }
+            FileType::RegularFile | FileType::Symlink => Found::FileOnTheWay,
             _ => Found::Obstacle,
         })
     }
@@ -147,6 +152,11 @@ impl Spot {
 
     pub fn is_a_folder(&self) -> bool {
         self.status.is_some_and(|it| kind(&it) == FileType::Directory)
+    }
+
+    /// Whether a disk is mounted on this folder.
+    pub fn is_a_mount_point(&self) -> io::Result<bool> {
+        Ok(self.open()?.metadata()?.dev() != self.folder.metadata()?.dev())
     }
 
     /// Whether the folder's ignore file is a link to this file.

@@ -70,6 +70,17 @@ fn a_rename_needs_its_source_even_if_it_is_edited_and_the_same_change_twice_is_n
 }
 
 #[test]
+fn an_update_between_a_rename_and_its_submit_hides_no_deletion() {
+    let cluster = studio(0);
+    let (_, ana) = (fetched(&cluster), cluster.agent(1));
+    rename(&cluster, "ana/a/two", "ana/a/final");
+    ben_works(&cluster);
+    ana.ok("get reel ana --delete");
+    assert_says(&ana.refused(2, "submit ana --delete"), &["a/final", "--allow-revert"]);
+    assert_eq!(ana.ok("submit ana --allow-revert"), "submitted: 1 added");
+}
+
+#[test]
 fn a_submit_that_never_heard_of_its_commit_is_recognised_whatever_follows() {
     let cluster = studio(0);
     let (_, ana, ben) = (fetched(&cluster), cluster.agent(1), cluster.agent(2));

@@ -3,6 +3,8 @@
 mod bases;
 mod grants;
 mod guide;
+mod histories;
+mod kinds;
 mod names;
 mod owners;
 mod submitting;

@@ -99,3 +99,15 @@ fn an_owners_grant_to_itself_ends_with_the_command_or_the_ownership() {
     eventually("it has ended", || (live_grants(&cluster) == 0).then_some(()));
     owner.refused(4, "ls reel");
 }
+
+#[test]
+fn a_used_up_capability_stops_no_update_of_anothers_paths() {
+    let cluster = studio(0);
+    let (admin, ana) = (cluster.admin(), cluster.agent(1));
+    grant_edit(&cluster, "agent-1", "a");
+    let old = admin.ok("grant reel --to agent-1 --path b --edit --reads 1 --writes 1");
+    ana.run(&format!("cat {old} b/one"));
+    ana.refused(5, &format!("cat {old} b/two"));
+    ana.ok("get reel ana --delete --path a");
+    assert_eq!(text(&cluster, "ana/a/one"), "a/one");
+}

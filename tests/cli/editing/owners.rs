@@ -24,6 +24,42 @@ fn a_second_owners_submit_keeps_the_servers_folder_current_and_appoints_nobody()
 }
 
 #[test]
+fn what_a_second_owner_has_shared_can_be_submitted_over_but_not_the_receivers_unshared_work() {
+    let cluster = studio(1);
+    let (server, laptop, ana) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
+    server.ok("owners reel --add peer-1");
+    laptop.ok("get reel lap --delete");
+    for name in ["one", "new/edited", "new/deleted"] {
+        write(cluster.path("lap/a").join(name), format!("the laptop's {name}"));
+    }
+    fs::remove_file(cluster.path("lap/a/two")).unwrap();
+    laptop.ok("share lap --name reel");
+    grant_edit(&cluster, "agent-1", "a");
+    ana.ok("get reel ana --delete");
+    ["one", "two", "new/edited"]
+        .into_iter()
+        .for_each(|it| write(cluster.path("ana/a").join(it), "hers"));
+    fs::remove_file(cluster.path("ana/a/new/deleted")).unwrap();
+
+    write(cluster.path("reel/a/one"), "unshared");
+    assert_says(
+        &ana.refused(2, "submit ana --delete"),
+        &["the receiver's folder has another `a/one`"],
+    );
+    write(cluster.path("reel/a/one"), "a/one");
+    assert_eq!(ana.ok("submit ana --delete"), "submitted: 2 changed, 1 added, 1 deleted");
+    let ran = server.run("share reel --name reel");
+    assert!(ran.code == 0 && !ran.stderr.contains("behind"), "{ran:?}");
+    for path in ["a/one", "a/two", "a/new/edited"] {
+        assert_eq!(
+            [text(&cluster, &format!("reel/{path}")), ana.ok(&format!("cat reel {path}"))],
+            ["hers"; 2]
+        );
+    }
+    assert_eq!(ana.ok("ls reel a/new"), "edited");
+}
+
+#[test]
 fn a_second_owners_share_copies_its_edit_and_not_the_show() {
     let cluster = Cluster::with(1, 1);
     let (server, laptop) = (cluster.admin(), cluster.device("peer-1"));

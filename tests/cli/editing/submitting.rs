@@ -50,10 +50,8 @@ fn it_sends_only_its_changes_and_deletes_only_when_told() {
     write(cluster.path("ben/a/two"), "ben's again");
     ben.ok("submit ben --delete");
     ana.ok("get reel ana --delete");
-    assert_eq!(
-        (names(&cluster, "ana/a/new"), text(&cluster, "ana/a/two")),
-        (vec![], "ben's again".into())
-    );
+    assert_eq!(names(&cluster, "ana/a"), ["two"]);
+    assert_eq!(text(&cluster, "ana/a/two"), "ben's again");
 }
 
 #[test]
@@ -202,21 +200,6 @@ fn it_needs_every_path_in_one_capability_and_leaves_out_what_the_share_excludes(
     assert_says(&ana.run("submit ana").stderr, &["excludes", "a/cache.tmp"]);
     assert_eq!([text(&cluster, "reel/a/one"), text(&cluster, "reel/b/one")], ["edited"; 2]);
     assert_eq!([ana.ok("ls reel a"), ana.ok("ls reel c")], ["one\ntwo"; 2]);
-}
-
-#[test]
-fn a_link_is_neither_deleted_nor_replaced_and_nobody_is_blamed_for_that() {
-    let cluster = studio(0);
-    std::os::unix::fs::symlink("one", cluster.path("reel/a/latest")).unwrap();
-    cluster.admin().ok("share reel --name reel");
-    let (_, ana) = (fetched(&cluster), cluster.agent(1));
-    fs::remove_file(cluster.path("ana/a/latest")).unwrap();
-    let ran = ana.run("submit ana --delete");
-    assert_eq!(ran.code, 0);
-    assert_says(&ran.stderr, &["the share keeps 1 link", "a/latest"]);
-    write(cluster.path("ana/a/latest"), "a file");
-    assert_says(&ana.refused(2, "submit ana"), &["a folder or a link is at `a/latest`"]);
-    assert!(cluster.path("reel/a/latest").is_symlink());
 }
 
 #[test]

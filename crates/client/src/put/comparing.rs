@@ -36,7 +36,7 @@ pub struct Compared {
 pub fn compare(
     copy: &Fetched,
     shared: Option<Record>,
-    Survey { suspects, missing, mut unfinished, .. }: Survey,
+    Survey { suspects, missing, mut missing_folders, mut unfinished }: Survey,
     Asked { scopes, may_revert, repeated }: &Asked,
 ) -> Result<Compared, Refusal> {
     let require_allowed = |path: &Spelled| {
@@ -97,7 +97,19 @@ pub fn compare(
     let deletion = |path| Some(Change::deletion(path, copy.expected_at(path, "".as_ref())?));
     let deletions = Vec::from_iter(missing.iter().filter_map(deletion));
     find_renames(&mut changes, &deletions);
+    let deleted = HashSet::<_>::from_iter(missing.iter().map(SharePath::as_str));
+    for change in &mut changes {
+        let path = change.path.path();
+        if missing_folders.remove(path) {
+            change.replace = Replace::WasFolder;
+        } else if change.replace == Replace::Nothing
+            && path.lineage().any(|it| deleted.contains(it))
+        {
+            change.replace = Replace::BelowDeleted;
+        }
+    }
     changes.extend(deletions);
+    changes.extend(missing_folders.iter().map(|it| Change::deletion(it, Replace::WasFolder)));
     Ok(Compared { changes, hashed, foreign })
 }
 
@@ -152,6 +164,14 @@ fn require_own_work(
         files.clone().chain(missing).filter(|it| !may_revert && copy.is_unconfirmed(it)),
         "this folder was moved or copied, or has taken another's place, so it may be out of date",
         "move any such file away and run `get --delete`, or add --allow-revert if those are your changes",
+    )?;
+    let is_renamed = |it: &&Change| {
+        it.action.content().is_some_and(|of| copy.may_be_renamed(it.path.path(), of))
+    };
+    ask(
+        changes.iter().filter(|_| !may_revert).filter(is_renamed).map(|it| it.path.path()),
+        "someone has deleted or renamed a file that you have",
+        "delete it, or add --allow-revert to bring it back",
     )?;
     ask(
         files.filter(|it| copy.may_have_kept(it)),

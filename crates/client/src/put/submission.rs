@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use countdown_content::RECORD_FOLDER;
 use countdown_copies::{Candidate, Fetched, Item, ItemKind, Sending};
-use countdown_model::delivery::{Action, Spelled, ToReceiver};
+use countdown_model::delivery::{Action, Replace, Spelled, ToReceiver};
 use countdown_model::writing::DeliveryName;
 use countdown_model::{CapId, Outcome, Refusal, Scope, ShareId, SharePath, escape};
 use countdown_publishing::Record;
@@ -37,6 +37,8 @@ pub struct WorkingCopy {
 pub struct Submission {
     copy: Arc<Fetched>,
     sending: Arc<Sending>,
+    /// Whether it is of the whole copy.
+    is_whole: bool,
     /// Whether the last submission had been published, though it was cut off.
     pub has_finished_the_last: bool,
     /// The deletions come last, those of renamed files too.
@@ -47,8 +49,6 @@ pub struct Submission {
     pub excluded: Vec<SharePath>,
     /// The files that were fetched there from another share. Its readers may be other people.
     pub foreign: Vec<SharePath>,
-    /// The links that the copy has lost. No delivery deletes one.
-    pub missing_links: Vec<SharePath>,
     /// Whether an earlier release made the copy, so that its deletions cannot be seen.
     pub lacks_names: bool,
 }
@@ -57,11 +57,28 @@ pub struct Submission {
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(tag = "change", rename_all = "snake_case")]
 pub enum Edit {
-    Add { path: SharePath, bytes: u64 },
-    Change { path: SharePath, bytes: u64 },
-    Rename { from: SharePath, path: SharePath },
-    Delete { path: SharePath },
-    MakeFolder { path: SharePath },
+    Add {
+        path: SharePath,
+        bytes: u64,
+    },
+    Change {
+        path: SharePath,
+        bytes: u64,
+    },
+    Rename {
+        from: SharePath,
+        path: SharePath,
+    },
+    Delete {
+        path: SharePath,
+    },
+    MakeFolder {
+        path: SharePath,
+    },
+    /// Of an empty one. Any other goes with its files.
+    DeleteFolder {
+        path: SharePath,
+    },
 }
 
 impl WorkingCopy {
@@ -84,6 +101,8 @@ impl Submission {
 impl Edit {
     pub fn all(changes: &[Change]) -> Vec<Self> {
         let moved = HashSet::<_>::from_iter(changes.iter().filter_map(|it| it.moved_from.as_ref()));
+        let deleted = changes.iter().filter(|it| it.action == Action::Delete);
+        let emptied = HashSet::<_>::from_iter(deleted.filter_map(|it| it.path.path().parent()));
         let edit = |change: &Change| {
             let path = change.path.path().clone();
             Some(match (change.action, &change.moved_from) {
@@ -93,11 +112,20 @@ impl Edit {
                 }
                 (Action::Write(it), _) => Self::Add { path, bytes: it.size },
                 (Action::MakeFolder, _) => Self::MakeFolder { path },
-                (Action::Delete, _) if moved.contains(&path) => return None,
+                (Action::Delete, _) if moved.contains(&path) || emptied.contains(&path) => {
+                    return None;
+                }
+                (Action::Delete, _) if change.replace == Replace::WasFolder => {
+                    Self::DeleteFolder { path }
+                }
                 (Action::Delete, _) => Self::Delete { path },
             })
         };
-        changes.iter().filter_map(edit).collect()
+        let displacing = changes
+            .iter()
+            .filter(|it| it.action == Action::MakeFolder && it.replace.names_a_hash());
+        let displaced = displacing.map(|it| Self::Delete { path: it.path.path().clone() });
+        changes.iter().filter_map(edit).chain(displaced).collect()
     }
 }
 
@@ -162,6 +190,7 @@ impl Client {
         };
         let (sending, copy) = spawn_blocking(begin).await.map_err(stopped)??;
         let (last, _) = sending.settle(|name| settle_delivery(self.group(), name)).await?;
+        let is_whole = within.iter().any(|it| it.path().is_root());
         let look = move || {
             let survey = copy.survey(&within)?;
             let is_there = |it: &Spelled| {
@@ -169,6 +198,7 @@ impl Client {
                     || [&survey.missing, &survey.unfinished, &last]
                         .into_iter()
                         .flatten()
+                        .chain(&survey.missing_folders)
                         .any(|path| path.is_within(it.path()))
             };
             match within.iter().find(|it| !is_there(it)) {
@@ -179,9 +209,14 @@ impl Client {
             }
         };
         let (copy, mut survey, last) = spawn_blocking(look).await.map_err(stopped)??;
-        for missing in [&mut survey.missing, &mut survey.missing_links, &mut survey.unfinished] {
+        for missing in [&mut survey.missing, &mut survey.unfinished] {
             missing.retain(|path| writers.iter().any(|it| it.1.covers(path)));
         }
+        // A granted folder itself stays, or its holders' next `get` would fail.
+        let is_inside = |path: &SharePath| {
+            path.parent().is_some_and(|above| writers.iter().any(|it| it.1.covers_all(&above)))
+        };
+        survey.missing_folders.retain(is_inside);
         let mut excluded = BTreeSet::new();
         for (cap, scope) in writers {
             let is_new = |it: &&Item| scope.covers(it.path.path()) && !copy.knows(it.path.path());
@@ -199,7 +234,7 @@ impl Client {
             may_revert: options.may_revert,
             repeated: repeated.into_iter().collect(),
         };
-        let (own, missing_links) = (copy.clone(), std::mem::take(&mut survey.missing_links));
+        let own = copy.clone();
         let compare = move || compare(&own, base, survey, &asked);
         let Compared { changes, hashed, foreign } =
             spawn_blocking(compare).await.map_err(stopped)??;
@@ -207,12 +242,12 @@ impl Client {
             lacks_names: !copy.has_index(),
             copy,
             sending,
+            is_whole,
             has_finished_the_last,
             changes,
             hashed,
             excluded: excluded.into_iter().collect(),
             foreign,
-            missing_links,
         })
     }
 
@@ -220,7 +255,7 @@ impl Client {
     pub async fn submit(
         &self,
         cap: CapId,
-        Submission { copy, sending, changes, hashed, .. }: Submission,
+        Submission { copy, sending, is_whole, changes, hashed, .. }: Submission,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
         let deleted = changes.iter().filter(|it| it.action == Action::Delete);
@@ -253,6 +288,9 @@ impl Client {
         };
         let done =
             Vec::from_iter(hashed.into_iter().map(|(it, change)| (it, change.action.content())));
+        if is_whole {
+            copy.on_all_submitted();
+        }
         spawn_blocking(move || copy.on_submitted(&done, &deleted)).await.map_err(stopped)??;
         self.await_parts(cap, parts, &options).await?;
         sending.forget();

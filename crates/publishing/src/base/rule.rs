@@ -301,8 +301,17 @@ impl Change {
         ![self.from, self.to].contains(&Some(State::Folder))
     }
 
+    pub fn replaces_a_folder(&self) -> bool {
+        self.from == Some(State::Folder)
+    }
+
+    /// Whether the newest version has this very file at the path.
+    pub fn replaces_just(&self, hash: Hash, executable: bool) -> bool {
+        self.from == Some(State::of_file(hash, executable))
+    }
+
     /// Whether the newest version has a file with this hash at the path.
     pub fn replaces(&self, hash: Hash) -> bool {
-        [false, true].iter().any(|&executable| self.from == Some(State::of_file(hash, executable)))
+        [false, true].into_iter().any(|executable| self.replaces_just(hash, executable))
     }
 }

@@ -13,7 +13,7 @@ use countdown_content::store::{
     ScannedFolder, Spot, Status, StoredFolder, StoredVersion, is_gone,
 };
 use countdown_content::{LibraryError, Modified, Wait};
-use countdown_model::delivery::{Action, Spelled};
+use countdown_model::delivery::{Action, Content, Spelled};
 use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use rustix::fs::{Dir, FileType};
 
@@ -44,6 +44,8 @@ pub struct Overlay {
     only: Scope,
     /// For the folders whose names change. They get it on disk too, so that the next run finds no change.
     date: SystemTime,
+    /// See [`Self::behind_at`].
+    pub(super) behind: Vec<(SharePath, Option<State>)>,
 }
 
 impl Overlay {
@@ -51,7 +53,14 @@ impl Overlay {
     pub fn new(paths: impl IntoIterator<Item = (Spelled, Overlaid)>) -> Option<Self> {
         let paths = BTreeMap::from_iter(paths);
         let only = Scope::of_any_size(paths.keys().map(|it| it.path().clone()).collect())?;
-        Some(Self { paths, only, date: SystemTime::now() })
+        Some(Self { paths, only, date: SystemTime::now(), behind: Vec::new() })
+    }
+
+    /// The changes at these paths are of the newest version's files, and the folder has these contents there.
+    /// They are published only if none of those is its owner's unshared work.
+    pub fn behind_at(self, paths: impl Iterator<Item = (SharePath, Option<Content>)>) -> Self {
+        let state = |it: Content| State::of_file(it.hash, it.executable);
+        Self { behind: paths.map(|(path, it)| (path, it.map(state))).collect(), ..self }
     }
 
     pub fn scope(&self) -> &Scope {
@@ -180,6 +189,8 @@ impl Scanner<'_> {
             Err(error) if is_gone(&error) && !path.is_root() => None,
             dir => Some(dir?),
         };
+        // The delivery deletes a file that has its name.
+        let found = found.filter(|it| it.metadata().map_or(true, |it| it.is_dir()));
         let (status, device_and_inode) = match &found {
             Some(dir) => (Status::of(dir)?, dir.metadata().map(|it| (it.dev(), it.ino()))?),
             None => {

@@ -149,6 +149,9 @@ impl Sharing<'_> {
                 return Err(LibraryError::NoBase);
             }
             kept.extend(unchanged);
+            if let Some(overlay) = &options.overlay {
+                comparison.catch_up_at(&overlay.behind).map_err(LibraryError::Conflicts)?;
+            }
             if options.overlay.is_none() {
                 comparison.hold_rotten_files((&run, &scan), &only);
                 comparison.hold_a_jobs_earlier_takes();
