@@ -42,7 +42,7 @@ pub enum ToPeer {
     /// The holder will take its next request nowhere else. So a mirror whose sources seem silent
     /// waits for the end of its fetch, and does not send the holder away.
     Insist,
-    /// Replies to this leaf wait in some queue, and not for units or fetches. Free, and answered by [`FromPeer::Rivals`].
+    /// Replies to this leaf wait in some queue, and not for units or fetches. Free, and answered by [`FromPeer::Pace`].
     Late { cap: CapId },
     /// Has the peer [ask a grantor](crate::group::Errand) for the holder's routes. Only as a connection's
     /// first frame. The peer sends the signed answer as a frame of its own, or hangs up. With `will_read`,
@@ -133,8 +133,8 @@ pub enum FromPeer {
     Closing(Refusal),
     /// Like `Served`, from a mirror that first had to fetch something.
     Fetched { id: u64, units: Units, waits: Waits },
-    /// How many leaves share the queue in which the replies to `cap` wait. 1 if that is not the peer's.
-    Rivals { cap: CapId, leaves: u8 },
+    /// The time between reads of `cap` at its fair share of this peer. 0 if the peer has no crowd.
+    Pace { cap: CapId, micros: u32 },
     /// The request waits for a disk that does not answer. It is still served if the disk does, and a
     /// cancellation is answered at once. Only a holder that has sent a ping is told.
     Stalled { id: u64 },

@@ -10,22 +10,22 @@ use std::time::{Duration, Instant};
 
 use countdown_model::limits::READS_IN_FLIGHT;
 
+use crate::knob;
 use crate::read::ReadId;
-use crate::timing::{CROWDED, MAX_BACKLOG, MAX_QUEUED, PEER_QUEUE, PING_AFTER, TICK};
+use crate::timing::{CROWDED, MAX_BACKLOG, MAX_QUEUED, MAX_STALL, PEER_QUEUE, TICK};
 
 /// The requests that a leaf may have open however slow its replies are, as its path may be at fault.
 pub const OPEN_READS: usize = 64;
 
-/// How a peer's queue looks to one reader.
-pub struct Load {
-    /// The round trip with empty queues.
-    pub path: Duration,
-    /// What answers take beyond that. Waits for units and fetches do not count.
-    pub lag: Duration,
-    /// How many leaves share the queue, if the peer has lately said. See [`crate::Crowd`].
-    pub rivals: Option<usize>,
-    /// The reader's own process is short of processor time.
-    pub is_starved: bool,
+/// Spaces a leaf's short reads at a peer that has a crowd.
+#[derive(Default)]
+pub struct Pacer {
+    /// The time between reads at a fair share, if the peer's last word was of a crowd.
+    pub pace: Option<Duration>,
+    /// The reads that it had earned when it last sent one, and that time.
+    earned: (f64, Option<Instant>),
+    /// How many more reads may join those that it has just sent, so that a burst shares its packets.
+    pub batch: u8,
 }
 
 /// One leaf's short reads at one peer, or its long ones. The two never wait for each other.
@@ -53,43 +53,67 @@ pub struct Growth {
     /// The reads that have been served since it began.
     pub served: u32,
     /// Such a run has lasted for [`MAX_QUEUED`], and the backlog has not cleared since.
-    has_lasted: bool,
+    pub has_lasted: bool,
     /// The same for [`MAX_BACKLOG`], with more reads than are served in that time.
     pub is_overloaded: bool,
 }
 
-impl Load {
-    /// Whether the peer should be asked for its rivals.
-    pub fn lags(&self) -> bool {
-        self.lag > PING_AFTER
-    }
-
-    /// A leaf's part of its window at each of its `homes`. It falls as soon as the peer lags, since the
-    /// peer's word of its rivals must come through the same queue.
-    fn least_open(&self, homes: u8) -> usize {
-        let ample = OPEN_READS / usize::from(homes);
-        let by_lag = ample as f64 * PING_AFTER.div_duration_f64(self.lag).powi(2);
-        let share = OPEN_READS / self.rivals.unwrap_or(OPEN_READS).max(1);
-        (by_lag as usize).max(share).clamp(1, ample)
-    }
-
-    /// The wait at the peer to aim for.
-    fn target(&self) -> Duration {
-        match self.rivals {
-            Some(2..) if self.lags() => PEER_QUEUE / 2,
-            // The queue is the reader's own, and fewer requests would only make it fall behind.
-            _ if self.is_starved => CROWDED,
-            _ => PEER_QUEUE,
+impl Pacer {
+    /// How long until a read may leave, at a peer whose last answer had this `lag`.
+    pub fn rest(&self, lag: Duration, now: Instant) -> Duration {
+        match (self.pace, self.earned) {
+            (Some(pace), (earned @ ..0.0, Some(at))) if self.batch == 0 => {
+                at + Self::gap(pace, lag).mul_f64(-earned).min(MAX_STALL.mul_f64(knob("REST", 1.0)))
+                    - now
+            }
+            _ => Duration::ZERO,
         }
+    }
+
+    /// Whether the peer has room to spare, for a read that is late anyway.
+    pub fn has_spare(&self, lag: Duration, now: Instant) -> bool {
+        let gap = |pace| Self::gap(pace, lag.mul_f64(knob("SPARE", 4.0))).min(MAX_STALL);
+        self.pace.zip(self.earned.1).is_none_or(|(pace, at)| now >= at + gap(pace))
+    }
+
+    pub fn on_sent(&mut self, lag: Duration, now: Instant) {
+        let (Some(pace), (earned, Some(at))) = (self.pace, self.earned) else {
+            return self.earned = (0.0, Some(now));
+        };
+        let most = MAX_STALL.div_duration_f64(pace) * knob("DEPTH", 0.25);
+        let earned = most.min(earned + (now - at).div_duration_f64(Self::gap(pace, lag)));
+        let batch = knob("BATCH", 8.0);
+        self.batch = if earned >= 0.0 { batch as u8 - 1 } else { self.batch.saturating_sub(1) };
+        self.earned = ((earned - 1.0).max(-batch), Some(now));
+    }
+
+    /// The fair pace at a lag of a [`TICK`], and far quicker below that.
+    fn gap(pace: Duration, lag: Duration) -> Duration {
+        pace.mul_f64(
+            (lag.as_secs_f64() * 1e3 / knob("TARGET", 50.0))
+                .powf(knob("POWER", 2.0))
+                .min(knob("CAP", 4.0)),
+        )
     }
 }
 
 impl Gate {
-    /// How many requests may be open.
-    pub fn limit(&self, load: &Load, homes: u8, now: Instant) -> usize {
-        let spans = (load.path + load.target()).div_duration_f64(CROWDED);
-        let by_rate = f64::from(self.lately_served(now)) * spans;
-        READS_IN_FLIGHT.min(by_rate as usize).max(load.least_open(homes))
+    /// How many requests may be open. A reader that `is_starved` of processor time has a queue of
+    /// its own, and fewer requests would only make it fall behind.
+    pub fn limit(
+        &self,
+        path: Duration,
+        lag: Duration,
+        is_starved: bool,
+        homes: u8,
+        now: Instant,
+    ) -> usize {
+        let time = path + if is_starved { CROWDED } else { PEER_QUEUE.mul_f64(knob("QUEUE", 1.0)) };
+        let by_rate = f64::from(self.lately_served(now)) * time.div_duration_f64(CROWDED);
+        let ample = OPEN_READS / usize::from(homes);
+        let by_lag = ample as f64 * (knob("FALL", 20.0) / 1e3 / lag.as_secs_f64()).powi(2);
+        (by_rate as usize)
+            .clamp((by_lag as usize).clamp(knob("FLOOR", 1.0) as usize, ample), READS_IN_FLIGHT)
     }
 
     pub fn on_served(&mut self, now: Instant) {
@@ -134,7 +158,7 @@ impl Growth {
         if self.reads > self.most_reads {
             let (began, served) = self.current_run(now).map_or((now, 0), |it| (it.0, self.served));
             (self.most_reads, self.run, self.served) = (self.reads, Some((began, now)), served);
-            self.has_lasted |= now >= began + MAX_QUEUED;
+            self.has_lasted |= now >= began + MAX_STALL.mul_f64(knob("LAST", 0.25));
             self.is_overloaded |= now >= began + MAX_BACKLOG
                 && (now - began) * self.reads as u32 > MAX_BACKLOG * served;
         }

@@ -1,59 +1,66 @@
-//! The serving peer's half of admission. It tells readers whether a queue is its own, and how many share it.
+//! The serving peer's half of admission. It tells readers whether a queue is its own, and their share of it.
 //!
-//! A reader cannot tell an overloaded peer, at which it should keep few requests open, from a slow path
-//! of its own, which needs many. Only the first makes most of the peer's readers late together. That
-//! holds whether its processors or its link are the limit. See `journal/admission.md`.
+//! A reader cannot tell an overloaded peer, which it should ask less, from a slow path of its own,
+//! which needs many requests open. Only the first makes most of the peer's readers late together. That
+//! holds whether its processors or its link are the limit. See `journal/pacing-a-crowd.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use countdown_model::{CapId, DeviceId};
 
-use crate::timing::CROWD_SPAN;
+use crate::timing::MAX_STALL;
 
-/// With more rivals than this, each keeps only one request open anyway.
-const MAX_RIVALS: usize = 64;
-
-/// A serving peer's readers, in the last whole span and in the one that is under way.
+/// A serving peer's readers, in the last whole span of [`MAX_STALL`] and in the one that is under way.
 #[derive(Default)]
-pub struct Crowd {
-    spans: [Readers; 2],
-    ends_at: Option<Instant>,
-}
+pub struct Crowd([Span; 2]);
 
 #[derive(Default)]
-struct Readers {
+struct Span {
+    /// When it began, and how many reads the peer had served by then.
+    start: Option<(Instant, u64)>,
     /// Each device that has read, with those of its leaves that were late.
     devices: BTreeMap<DeviceId, BTreeSet<CapId>>,
     late_devices: usize,
-    late_leaves: usize,
 }
 
 impl Crowd {
-    /// Counts a device that reads. Returns when to call again, if it goes on.
-    pub fn on_reading(&mut self, device: DeviceId, now: Instant) -> Instant {
-        if let Some(ended_at) = self.ends_at.filter(|at| now >= *at) {
-            let last = std::mem::take(&mut self.spans[1]);
-            self.spans[0] = if now < ended_at + CROWD_SPAN { last } else { Readers::default() };
-            self.ends_at = None;
+    /// Counts a device that reads. `served` is the peer's total. Returns when to call again, if it goes on.
+    pub fn on_reading(&mut self, device: DeviceId, served: u64, now: Instant) -> Instant {
+        let [last, this] = &mut self.0;
+        if let Some((began, _)) = this.start.filter(|(began, _)| now >= *began + MAX_STALL) {
+            let ended = std::mem::take(this);
+            *last = if now < began + 2 * MAX_STALL { ended } else { Span::default() };
         }
-        self.spans[1].devices.entry(device).or_default();
-        *self.ends_at.get_or_insert(now + CROWD_SPAN)
+        this.devices.entry(device).or_default();
+        this.start.get_or_insert((now, served)).0 + MAX_STALL
     }
 
-    /// Counts a leaf that is late, and gives its answer.
-    pub fn on_late(&mut self, device: DeviceId, leaf: CapId, now: Instant) -> u8 {
-        self.on_reading(device, now);
-        let [last, this] = &mut self.spans;
+    /// Counts a leaf that is late. If it has rivals, and most are late too, gives the time between
+    /// its reads at a fair share. Devices share alike, however many leaves they have.
+    pub fn on_late(
+        &mut self,
+        device: DeviceId,
+        leaf: CapId,
+        served: u64,
+        now: Instant,
+    ) -> Option<Duration> {
+        self.on_reading(device, served, now);
+        let [last, this] = &mut self.0;
         let leaves = this.devices.entry(device).or_default();
         this.late_devices += usize::from(leaves.is_empty());
-        this.late_leaves += usize::from(leaves.len() < MAX_RIVALS && leaves.insert(leaf));
-        // Those that are not late yet may be so in a moment, so only a whole span can show that there is no crowd.
-        let was_late = last.devices.get(&device).is_some_and(|it| !it.is_empty());
-        let rivals = match was_late {
-            true if 2 * last.late_devices.max(this.late_devices) <= last.devices.len() => 1,
-            _ => last.late_leaves.max(this.late_leaves).max(last.devices.len()),
-        };
-        rivals.min(MAX_RIVALS) as u8
+        leaves.insert(leaf);
+        let leaves = leaves.len().max(last.devices.get(&device).map_or(0, BTreeSet::len));
+        let devices = last.devices.len().max(this.devices.len());
+        let is_crowd = (crate::knob("MOST", 2.0) * last.late_devices.max(this.late_devices) as f64)
+            as usize
+            > devices;
+        let (since, served_then) = last.start.or(this.start)?;
+        let rivals = devices * leaves;
+        let pace = (now - since).mul_f64(rivals as f64 / (served - served_then).max(1) as f64);
+        let is_crowd = is_crowd
+            || (crate::knob("FIRST", 1.0) > 0.0
+                && last.devices.get(&device).is_none_or(BTreeSet::is_empty));
+        (is_crowd && rivals > 1).then_some(pace)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use countdown_model::Refusal;
 
-use crate::admission::{Gate, Growth};
+use crate::admission::{Gate, Growth, Pacer};
 use crate::peer::PeerId;
 use crate::read::{ReadId, is_passing};
 use crate::speed::Wait;
@@ -48,6 +48,9 @@ pub struct Lane {
     pub peer: PeerId,
     /// For short reads, and for long ones.
     pub gates: [Gate; 2],
+    pub pacer: Pacer,
+    /// When the peer last said that it has no crowd.
+    pub cleared_at: Option<Instant>,
     /// When the peer was last told that its replies are late.
     pub told_late_at: Option<Instant>,
     pub backlog_bytes: u64,

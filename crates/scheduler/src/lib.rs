@@ -29,6 +29,15 @@ mod speed;
 pub mod timing;
 mod yielding;
 
+pub(crate) fn knob(name: &str, default: f64) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.into(), v.parse().ok()?)))
+            .collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
+
 pub use connection::{ConnectionId, Frame, Settled};
 pub use crowd::Crowd;
 pub use in_flight::InFlight;

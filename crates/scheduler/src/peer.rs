@@ -68,16 +68,16 @@ pub struct Peer {
     pub site: Site,
     /// What pings take, and short reads that wait for no unit or fetch.
     pub delay: Wait,
-    /// The same, with the answers that ended a silence. A queue that grows quickly looks like one.
-    pub lag: Wait,
+    /// What the latest of those took beyond the round trip. After a stall that is little, unlike in a queue.
+    pub lag: Duration,
     pub pace: Pace,
     pub served: u64,
     /// When it last served a read, or a slow reply of its grew.
     pub progress_at: Option<Instant>,
     /// When it last served a short read.
     pub short_at: Option<Instant>,
-    /// When it last said how many leaves share its queue, and that number.
-    pub rivals: Option<(Instant, usize)>,
+    /// Its last word was that it has a crowd.
+    pub has_crowd: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -108,12 +108,12 @@ impl Peer {
             is_relayed: false,
             site: Site::default(),
             delay: Wait::default(),
-            lag: Wait::default(),
+            lag: Duration::ZERO,
             pace: Pace::default(),
             served: 0,
             progress_at: None,
             short_at: None,
-            rivals: None,
+            has_crowd: false,
         }
     }
 
@@ -134,19 +134,16 @@ impl Peer {
         self.on_round_trip(now - sent_at);
     }
 
-    /// How many leaves share its queue, if it has lately said.
-    pub fn rivals(&self, now: Instant) -> Option<usize> {
-        self.rivals.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, count)| count)
+    /// Whether its answers wait in a queue that most of its readers share.
+    pub fn is_crowded(&self) -> bool {
+        self.has_crowd && self.lag > PING_AFTER
     }
 
     /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
-    pub fn sample_lag(&mut self, took: Duration, is_exact: bool, now: Instant) {
-        // A prompt answer shows that the peer had only stalled. In a crowd it may merely have been lucky.
-        let is_prompt = took < self.round_trip.unwrap_or_default() + PING_AFTER;
-        if is_prompt && self.rivals(now) <= Some(1) {
-            self.lag = Wait::default();
-        } else if is_exact || took < self.lag.at(now) {
-            self.lag.sample(took, now);
+    pub fn sample_lag(&mut self, took: Duration, is_exact: bool) {
+        let lag = took.saturating_sub(self.round_trip.unwrap_or_default());
+        if is_exact || lag < self.lag {
+            self.lag = lag;
         }
     }
 

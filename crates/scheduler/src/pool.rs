@@ -7,7 +7,6 @@ use countdown_model::DeviceId;
 use countdown_model::distance::SITE;
 use countdown_model::read::ToPeer;
 
-use crate::admission::Load;
 use crate::connection::{Connection, ConnectionId, Purpose};
 use crate::peer::{Fault, Peer, PeerId, Standing};
 use crate::read::Event;
@@ -100,18 +99,6 @@ impl<R> Pool<R> {
         let count = self.up(peer).count();
         let apart = if count > MAX_LONG_CONNECTIONS { count as u64 } else { 1 };
         Some(self[peer].pace.bytes_in(time)? * apart)
-    }
-
-    /// What admission needs to know of `id`.
-    pub fn load(&self, id: PeerId, now: Instant) -> Load {
-        let (peer, pinged_for) = (&self[id], self.quiet(id, now).1);
-        let path = peer.round_trip.unwrap_or_default();
-        Load {
-            path,
-            lag: peer.lag.at(now).max(pinged_for).saturating_sub(path),
-            rivals: peer.rivals(now),
-            is_starved: self.is_starved(now),
-        }
     }
 
     /// Whether this process has lately been short of processor time.
@@ -277,6 +264,17 @@ impl<R> Pool<R> {
         // A starved reader's alarms are its own, and each move would starve it further.
         let most = if self.is_starved(now) { Duration::MAX } else { MAX_PATIENCE };
         let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
+        // Each ping would make a crowd's queue longer.
+        let queue = if self[id.peer].has_crowd {
+            (self[id.peer].lag.max(TICK)).mul_f64(crate::knob("PING", 2.0)).min(MAX_STALL / 4)
+        } else {
+            Duration::ZERO
+        };
+        let queue = if self[id.peer].lag.as_secs_f64() * 1e3 > crate::knob("PINGLAG", 5.0) {
+            queue
+        } else {
+            Duration::ZERO
+        };
         // A handshake takes two round trips.
         let on_its_way = 2 * self[id.peer].site.distance();
         let connection = self.get_mut(id).filter(|it| !it.is_spent())?;
@@ -287,7 +285,7 @@ impl<R> Pool<R> {
             (true, Some(timer)) => {
                 // The peer's other connections may have had the link meanwhile.
                 let others = heard_at.map(|at| timer.quiet(now).0.saturating_sub(now - at));
-                timer.judge(patience + others.unwrap_or_default().min(MAX_STALL), now)
+                timer.judge(queue, patience + others.unwrap_or_default().min(MAX_STALL), now)
             }
             (_, None) if connection.purpose == Purpose::Main => {
                 match connection.dialed_at + on_its_way + patience {

@@ -136,9 +136,9 @@ impl SilenceTimer {
     }
 
     /// To be called while replies are awaited. The caller must act on [`NextStep::Ping`].
-    pub fn judge(&mut self, patience: Duration, now: Instant) -> NextStep {
+    pub fn judge(&mut self, queue: Duration, patience: Duration, now: Instant) -> NextStep {
         let ping_at = self.quiet_since
-            + self.round_trip.smoothed()
+            + self.round_trip.smoothed().max(queue)
             + self.ping_delay.current().max(PING_AFTER);
         if now < ping_at {
             return NextStep::AskAgainAt(ping_at);
@@ -201,7 +201,7 @@ mod tests {
         liveness.on_reply(Duration::MAX, 0);
         liveness.restart_quiet(now);
         loop {
-            match liveness.judge(MIN_SILENCE, now) {
+            match liveness.judge(Duration::ZERO, MIN_SILENCE, now) {
                 NextStep::AskAgainAt(due) => now = due,
                 NextStep::Ping => {}
                 NextStep::Silent => return now - start,
@@ -221,7 +221,7 @@ mod tests {
         let start = Instant::now();
         let (mut liveness, mut pings) = (SilenceTimer::new(ms(2), start), 0);
         for now in (0..5_000).map(|step| start + ms(step)) {
-            let verdict = liveness.judge(MIN_SILENCE, now);
+            let verdict = liveness.judge(Duration::ZERO, MIN_SILENCE, now);
             assert_ne!(verdict, NextStep::Silent);
             if verdict == NextStep::Ping {
                 pings += 1;
@@ -239,7 +239,10 @@ mod tests {
             if step % 40 == 0 {
                 liveness.on_bytes(start + ms(step));
             }
-            assert_ne!(liveness.judge(MIN_SILENCE, start + ms(step)), NextStep::Silent);
+            assert_ne!(
+                liveness.judge(Duration::ZERO, MIN_SILENCE, start + ms(step)),
+                NextStep::Silent
+            );
         }
     }
 
@@ -291,7 +294,7 @@ mod tests {
         for sent in (0..100).map(|read| start + ms(250 * read)) {
             liveness.restart_quiet(sent);
             if liveness.wants_ping(false, sent)
-                || liveness.judge(MIN_SILENCE, sent + ms(19)) == NextStep::Ping
+                || liveness.judge(Duration::ZERO, MIN_SILENCE, sent + ms(19)) == NextStep::Ping
             {
                 pings += 1;
                 pong(&mut liveness, sent + ms(1));
@@ -321,8 +324,11 @@ mod tests {
     fn a_stall_of_our_own_is_excused_once() {
         let now = Instant::now();
         let mut liveness = SilenceTimer::new(ms(2), now);
-        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(21)), NextStep::Ping);
-        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(500)), NextStep::AskAgainAt(now + ms(520)));
-        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(900)), NextStep::Silent);
+        assert_eq!(liveness.judge(Duration::ZERO, MIN_SILENCE, now + ms(21)), NextStep::Ping);
+        assert_eq!(
+            liveness.judge(Duration::ZERO, MIN_SILENCE, now + ms(500)),
+            NextStep::AskAgainAt(now + ms(520))
+        );
+        assert_eq!(liveness.judge(Duration::ZERO, MIN_SILENCE, now + ms(900)), NextStep::Silent);
     }
 }

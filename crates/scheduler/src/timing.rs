@@ -20,8 +20,6 @@ pub const RETRY: Duration = TICK.saturating_mul(2);
 pub const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(4);
 /// A peer may have as many of a leaf's requests as it serves in this time, or half that among rivals. So an overloaded one answers in time.
 pub const PEER_QUEUE: Duration = TICK.saturating_mul(2);
-/// A peer counts its late readers over spans of this length. Each repeats its word after a [`RETRY`].
-pub const CROWD_SPAN: Duration = RETRY.saturating_mul(3);
 /// A path on which a MiB takes longer is thin.
 pub const SLOW_MIB: Duration = Duration::from_millis(200);
 /// The longest stall that a slow link is allowed beyond its round trip. A peer that is silent for

@@ -22,7 +22,7 @@ enum Message {
     Handshake,
     Reply(u64),
     Pong,
-    Rivals(CapId, u8),
+    Pace(CapId, Duration),
 }
 
 #[derive(Default)]
@@ -33,6 +33,11 @@ struct Peer {
     stalled_until_ms: u64,
     /// What a reply costs it.
     reply_us: u64,
+    /// What each packet from a reader costs it, with the one that answers.
+    packet_us: u64,
+    served: u64,
+    /// The millisecond and the job of its last packet.
+    sent_to: Option<(u64, usize)>,
     /// Each with the microsecond in which it arrives, and its job.
     queue: VecDeque<(u64, usize, ConnectionId, Message)>,
 }
@@ -65,6 +70,7 @@ struct Farm {
     start: Instant,
     ms: u64,
     noise: u64,
+    lags: Vec<u64>,
 }
 
 impl Farm {
@@ -93,6 +99,7 @@ impl Farm {
             start: Instant::now(),
             ms: 0,
             noise: 1,
+            lags: vec![],
         }
     }
 
@@ -110,6 +117,9 @@ impl Farm {
         let weights: u64 = self.jobs.iter().map(|it| it.weight).sum();
         for _ in 0..for_ms {
             self.ms += 1;
+            self.lags.push(
+                self.peers[0].queue.back().map_or(0, |it| (it.0 / 1000).saturating_sub(self.ms)),
+            );
             for peer in 0..PEERS {
                 let (pct, stall_ms) = (self.peers[peer].stolen_pct, 20 + self.draw(180));
                 if self.ms >= self.peers[peer].stalled_until_ms
@@ -124,10 +134,11 @@ impl Farm {
                 (0..(due + self.draw(gap)) / gap).for_each(|_| self.burst(job));
                 self.run(job);
             }
-            for queue in self.peers.iter_mut().map(|it| &mut it.queue) {
+            for Peer { queue, served, .. } in &mut self.peers {
                 while let Some((_, job, to, it)) = queue.pop_front_if(|it| it.0 <= 1_000 * self.ms)
                 {
                     let job = &mut self.jobs[job];
+                    *served += u64::from(matches!(it, Message::Reply(_)));
                     job.coming.push_back((self.ms + job.delay_ms, to, it));
                 }
             }
@@ -165,6 +176,8 @@ impl Farm {
                 .map_or(0, |it| it.0)
                 .max(1_000 * self.ms.max(peer.stalled_until_ms));
             let cost = if matches!(message, Message::Reply(_)) { peer.reply_us } else { 10 };
+            let shares_packet = peer.sent_to.replace((self.ms, job)) == Some((self.ms, job));
+            let cost = cost + if shares_packet { 0 } else { peer.packet_us };
             peer.queue.push_back((free_at + cost, job, to, message));
         };
         let mut due = BTreeSet::from_iter(checks.iter().filter(|it| now >= *it.1).map(|it| *it.0));
@@ -183,13 +196,13 @@ impl Farm {
             let peer = &mut self.peers[id.peer.0];
             scheduler.drain(id, now, |frame| match frame {
                 Frame::Request(request, _) => {
-                    peer.crowd.on_reading(device, now);
+                    peer.crowd.on_reading(device, peer.served, now);
                     send(peer, id, Message::Reply(request));
                 }
                 Frame::Message(ToPeer::Ping) => send(peer, id, Message::Pong),
                 Frame::Message(ToPeer::Late { cap }) => {
-                    let rivals = peer.crowd.on_late(device, *cap, now);
-                    send(peer, id, Message::Rivals(*cap, rivals));
+                    let pace = peer.crowd.on_late(device, *cap, peer.served, now);
+                    send(peer, id, Message::Pace(*cap, pace.unwrap_or_default()));
                 }
                 Frame::Message(_) => {}
             });
@@ -206,7 +219,7 @@ impl Farm {
             match message {
                 Message::Handshake => scheduler.on_connected(to, false, now),
                 Message::Pong => scheduler.on_pong(to, false, false, now),
-                Message::Rivals(cap, leaves) => scheduler.on_rivals(to, cap, leaves.into(), now),
+                Message::Pace(cap, pace) => scheduler.on_pace(to, cap, pace, now),
                 Message::Reply(request) => {
                     let units = Units { left: 16, waited: false };
                     let reply = Reply::Served {
@@ -289,4 +302,77 @@ fn peers_that_stall_and_are_not_full_build_up_no_backlog() {
         let (quick, all) = farm.in_time(|it| (2_000..9_000).contains(&it.began_ms));
         assert!(100 * quick >= 98 * all, "{jobs} jobs: {quick} of {all}");
     }
+}
+
+#[test]
+#[ignore]
+fn sweep() {
+    let mut out = String::new();
+    let cases = [(6, 0), (30, 0), (100, 0), (250, 0), (100, 1)];
+    let rows = std::thread::scope(|s| {
+        cases
+            .map(|(jobs, cpu)| {
+                s.spawn(move || {
+                    let mut row = format!("{jobs}/{cpu}:");
+                    let mut farm = Farm::new(jobs);
+                    if cpu == 1 {
+                        farm.peers
+                            .iter_mut()
+                            .for_each(|it| (it.reply_us, it.packet_us) = (500, 1_500));
+                    }
+                    let phases = [
+                        (2_000, PEAK / 2),
+                        (2_000, PEAK * 9 / 10),
+                        (5_000, PEAK * 2),
+                        (4_000, PEAK * 4),
+                        (3_000, PEAK / 2),
+                        (4_000, PEAK * 4),
+                        (1_000, PEAK / 2),
+                    ];
+                    phases.iter().for_each(|it| farm.offer(it.0, it.1));
+                    let mut at = 0;
+                    for (ms, rate) in &phases[..6] {
+                        row += &format!(
+                            " {}",
+                            100_000 * farm.in_time(|it| (at..at + ms).contains(&it.began_ms)).0
+                                / (ms * PEAK.min(*rate))
+                        );
+                        at += ms;
+                    }
+                    if std::env::var("TR") == Ok(format!("{jobs}/{cpu}")) {
+                        for t in (3_800..20_000).step_by(200) {
+                            let sent = farm.reads.iter().filter(|it| {
+                                it.wait_ms
+                                    .is_some_and(|w| (t..t + 200).contains(&(it.began_ms + w)))
+                            });
+                            let mut w = Vec::from_iter(sent.map(|it| it.wait_ms.unwrap()));
+                            w.sort();
+                            w.push(0);
+                            println!(
+                                "T {t} q {} served {} intime {} p10 {} p50 {} p90 {}",
+                                farm.lags[t as usize],
+                                w.len(),
+                                w.iter().filter(|it| **it < 200).count(),
+                                w[w.len() / 10],
+                                w[w.len() / 2],
+                                w[w.len() * 9 / 10]
+                            );
+                        }
+                    }
+                    row
+                })
+            })
+            .map(|it| it.join().unwrap())
+    });
+    out += &rows.join(" | ");
+    for (jobs, pct) in [(12, 30), (12, 55), (60, 55)] {
+        let mut farm = Farm::new(jobs);
+        farm.jobs.iter_mut().for_each(|it| it.delay_ms = 4);
+        farm.jobs[0].weight = 6;
+        farm.peers.iter_mut().for_each(|it| (it.stolen_pct, it.reply_us) = (pct, 150));
+        farm.offer(10_000, 9_600);
+        let (quick, all) = farm.in_time(|it| (2_000..9_000).contains(&it.began_ms));
+        out += &format!(" s{:.1}", 100.0 - 100.0 * quick as f64 / all as f64);
+    }
+    println!("R {out}");
 }

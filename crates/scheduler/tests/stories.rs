@@ -192,7 +192,7 @@ impl Reader {
                 }
                 // `crowds.rs` has readers with rivals.
                 if let Some(cap) = late.filter(|_| !peer.is_frozen) {
-                    self.scheduler.on_rivals(to, cap, 1, now);
+                    self.scheduler.on_pace(to, cap, Duration::ZERO, now);
                 }
             }
             while let Some((_, request)) = peer.coming.pop_front_if(|it| it.0 <= self.ms) {

@@ -233,9 +233,12 @@ impl Task {
             FromPeer::Pong { cut_off, is_fetching, .. } => {
                 scheduler.on_pong(self.id, cut_off, is_fetching, now);
             }
-            FromPeer::Rivals { cap, leaves } => {
-                scheduler.on_rivals(self.id, cap, leaves.into(), now)
-            }
+            FromPeer::Pace { cap, micros } => scheduler.on_pace(
+                self.id,
+                cap,
+                std::time::Duration::from_micros(micros.into()),
+                now,
+            ),
             FromPeer::Stalled { id } => scheduler.on_stalled(self.id, id, now),
             FromPeer::Closing(refusal) => {
                 // Every read is told why the peer did not take the connection.

@@ -354,7 +354,7 @@ impl World {
                     peer.releases.push(peer.requests.len() as u64);
                 }
                 Some(ToPeer::Late { cap }) => {
-                    connection.writer.push(&FromPeer::Rivals { cap, leaves: 1 })?;
+                    connection.writer.push(&FromPeer::Pace { cap, micros: 0 })?;
                 }
                 Some(ToPeer::Announce { .. }) => self.state().peers[peer].announced += 1,
                 _ => {}

@@ -1,6 +1,6 @@
 //! Moves a read into a lane's backlog, from there onto a connection, and out again.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use countdown_model::CapId;
 use countdown_model::query::Role;
@@ -13,9 +13,9 @@ use crate::connection::Request;
 use crate::leaf::Lane;
 use crate::peer::{PeerId, Standing};
 use crate::pool::{Output, Pool};
-use crate::progress::{Attempt, Homes, Place};
+use crate::progress::{Attempt, Homes, Place, Read};
 use crate::read::{Event, Manner, ReadId, Wanted};
-use crate::timing::{MAX_STALL, RETRY, TICK};
+use crate::timing::{MAX_STALL, PING_AFTER, RETRY, TICK};
 
 impl<R: Clone> Scheduler<R> {
     /// Finds a peer for a read that is in no lane, or strands it.
@@ -58,9 +58,9 @@ impl<R: Clone> Scheduler<R> {
         if let Some((_, asked_at)) = lane.unsourced.as_mut().filter(|_| read.is_unsourced) {
             *asked_at = now;
         }
-        ask_for_rivals(lane, &mut self.pool, cap, now);
         let is_first = lane.gates[usize::from(is_long)].waiting() == 0;
-        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, &read.wanted, now) {
+        let is_paced = lane.pacer.pace.is_some();
+        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, read, None, now) {
             return self.send(id, peer, now);
         }
         read.place = Place::Queued(peer);
@@ -73,6 +73,9 @@ impl<R: Clone> Scheduler<R> {
             backlog.patient.insert(id);
         }
         self.pool.connect(peer, now);
+        if is_paced {
+            self.pump(cap, peer, now);
+        }
     }
 
     /// Sends as much of a lane's backlog as there is room for.
@@ -80,19 +83,21 @@ impl<R: Clone> Scheduler<R> {
         for class in 0..2 {
             while let Some(leaf) = self.leaves.get_mut(&cap)
                 && let is_growing = leaf.growth.is_growing(now)
+                && let newest = leaf.lanes.iter().filter_map(|it| it.gates[0].prompt.last()).max()
+                && let holds = leaf.growth.has_lasted.then(|| {
+                    newest.is_some_and(|id| {
+                        now < self.reads[id].since + MAX_STALL.mul_f64(crate::knob("HOLD", 1.0))
+                    })
+                })
                 && let lane = leaf.lane_mut(peer)
                 && let Some(id) = lane.gates[class].next(is_growing)
                 && self.pool.is_up(peer)
-                && has_room(lane, &self.pool, &self.reads[&id].wanted, now)
+                && has_room(lane, &self.pool, &self.reads[&id], holds, now)
             {
                 lane.gates[class].is_patients_turn ^= true;
                 self.detach(id);
                 self.send(id, peer, now);
             }
-        }
-        let lane = self.leaves.get_mut(&cap).map(|it| it.lane_mut(peer));
-        if let Some(lane) = lane.filter(|it| it.waiting() > 0) {
-            ask_for_rivals(lane, &mut self.pool, cap, now);
         }
     }
 
@@ -161,7 +166,22 @@ impl<R: Clone> Scheduler<R> {
                 self.pool.hint(lane.peer, ToPeer::Homes { cap, homes });
             }
         }
-        let lane = leaf.lane_mut(peer);
+        let (lane, lag) = (leaf.lane_mut(peer), self.pool[peer].lag);
+        // This shares the request's packet, so that word of an overload adds nothing to it.
+        if lag.max(
+            self.pool
+                .quiet(peer, now)
+                .0
+                .saturating_sub(self.pool[peer].round_trip.unwrap_or_default()),
+        ) > PING_AFTER
+            && lane.told_late_at.is_none_or(|at| now >= at + RETRY)
+        {
+            lane.told_late_at = Some(now);
+            self.pool.hint(peer, ToPeer::Late { cap });
+        }
+        if !is_long {
+            lane.pacer.on_sent(lag, now);
+        }
         let gate = &mut lane.gates[usize::from(is_long)];
         gate.open += 1;
         gate.open_bytes += u64::from(bytes);
@@ -200,13 +220,20 @@ impl<R: Clone> Scheduler<R> {
 
 /// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
 /// free to move, until their peer is about to need them.
-fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bool {
+fn has_room<R>(
+    lane: &Lane,
+    pool: &Pool<R>,
+    read: &Read<R>,
+    holds: Option<bool>,
+    now: Instant,
+) -> bool {
+    let wanted = &read.wanted;
     let (peer, gate) = (&pool[lane.peer], &lane.gates[usize::from(wanted.is_long)]);
-    let mut load = pool.load(lane.peer, now);
+    let path = peer.round_trip.unwrap_or_default();
     let bytes = || {
-        let in_path = path_bytes(load.path);
+        let in_path = path_bytes(path);
         let in_path = in_path.min(pool.bytes_in(lane.peer, 2 * MAX_STALL).unwrap_or(in_path));
-        MIN_OPEN_BYTES + in_path + pool.bytes_in(lane.peer, TICK + load.lag).unwrap_or(0)
+        MIN_OPEN_BYTES + in_path + pool.bytes_in(lane.peer, TICK + peer.lag).unwrap_or(0)
     };
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
@@ -214,18 +241,29 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
         || gate.open_bytes + u64::from(wanted.bytes) <= bytes();
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
     // A mirror fetches for many readers.
-    if matches!(wanted.manner, Manner::Fetch(_)) {
-        load.rivals = Some(1);
-    }
+    let is_rested = wanted.is_long
+        || matches!(wanted.manner, Manner::Fetch(_))
+        || lane.pacer.rest(peer.lag, now).is_zero()
+            && !(lane.pacer.pace.is_some()
+                && is_stale(read, holds.is_some(), now)
+                && (holds == Some(true) || !lane.pacer.has_spare(peer.lag, now)));
     // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
-    let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
-    wanted.manner == Manner::Test
-        || (answers && fits && gate.open < gate.limit(&load, lane.told_homes, now) + misses)
+    let misses = if peer.only_waits_for_fetches(now) && (lane.units > 0 || crate::knob("DRY", 1.0) == 0.0) { OPEN_READS } else { 0 };
+    let is_cleared = lane.cleared_at.is_some_and(|at| now < at + MAX_STALL)
+        || matches!(wanted.manner, Manner::Fetch(_));
+    let lag = if is_cleared {
+        Duration::ZERO
+    } else {
+        peer.lag.max(pool.quiet(lane.peer, now).0.saturating_sub(path))
+    };
+    let limit = gate.limit(path, lag, pool.is_starved(now), lane.told_homes, now) + misses;
+    wanted.manner == Manner::Test || (answers && fits && is_rested && gate.open < limit)
 }
 
-fn ask_for_rivals<R>(lane: &mut Lane, pool: &mut Pool<R>, cap: CapId, now: Instant) {
-    if lane.told_late_at.is_none_or(|at| now >= at + RETRY) && pool.load(lane.peer, now).lags() {
-        lane.told_late_at = Some(now);
-        pool.hint(lane.peer, ToPeer::Late { cap });
-    }
+/// Whether the read would be late anyway, and newer ones keep coming.
+fn is_stale<R>(read: &Read<R>, is_growing: bool, now: Instant) -> bool {
+    is_growing
+        && read.wanted.manner == Manner::Prompt
+        && now >= read.since + Duration::from_millis(crate::knob("FRESH", 100.0) as u64)
+        && now < read.first_deadline
 }
