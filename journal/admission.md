@@ -1,6 +1,6 @@
 # Admission: a crowd divides one window, and only the peer can say that there is a crowd
 
-This changes [the bound on open reads](starved-readers.md), and how [the scheduler](one-scheduler.md) reviews a backlog.
+[Pacing a crowd](pacing-a-crowd.md) has replaced this rule. It changed [the bound on open reads](starved-readers.md), and how [the scheduler](one-scheduler.md) reviews a backlog.
 
 ## The problem
 

@@ -2,30 +2,36 @@
 //!
 //! A request that waits in a peer's queue is served no sooner than one that waits here, where it can
 //! still be moved, passed or refused for free. So a leaf keeps open only what the peer serves in a short
-//! time, or a window's worth if that is more. While the peer lags, its readers divide one such window
-//! between them. `journal/admission.md` has the designs and their figures.
+//! time, or a window's worth if that is more. In a crowd it also keeps to the pace that the peer names.
+//! `journal/pacing-a-crowd.md` has the designs and their figures.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use countdown_model::limits::READS_IN_FLIGHT;
 
-use crate::knob;
 use crate::read::ReadId;
-use crate::timing::{CROWDED, MAX_BACKLOG, MAX_QUEUED, MAX_STALL, PEER_QUEUE, TICK};
+use crate::timing::{CROWDED, MAX_BACKLOG, MAX_QUEUED, MAX_STALL, PEER_QUEUE, PING_AFTER, TICK};
 
 /// The requests that a leaf may have open however slow its replies are, as its path may be at fault.
 pub const OPEN_READS: usize = 64;
 
-/// Spaces a leaf's short reads at a peer that has a crowd.
+/// So many reads may leave together, whatever the pace. A packet can cost a peer more than a read.
+const BATCH: u8 = 4;
+
+/// What a peer has told a leaf of its crowd, and the spacing of short reads that follows.
 #[derive(Default)]
 pub struct Pacer {
     /// The time between reads at a fair share, if the peer's last word was of a crowd.
     pub pace: Option<Duration>,
-    /// The reads that it had earned when it last sent one, and that time.
+    /// When it last said that it has none.
+    pub cleared_at: Option<Instant>,
+    /// The reads that the leaf had earned when it last sent one, and that time. A batch may overdraw.
     earned: (f64, Option<Instant>),
-    /// How many more reads may join those that it has just sent, so that a burst shares its packets.
-    pub batch: u8,
+    /// How many more may join the batch that has had no reply yet.
+    batch: u8,
+    /// The peer's lag at this leaf's last reply. With a shared one, all of a process's leaves would send at once.
+    lag: Duration,
 }
 
 /// One leaf's short reads at one peer, or its long ones. The two never wait for each other.
@@ -52,68 +58,64 @@ pub struct Growth {
     run: Option<(Instant, Instant)>,
     /// The reads that have been served since it began.
     pub served: u32,
-    /// Such a run has lasted for [`MAX_QUEUED`], and the backlog has not cleared since.
-    pub has_lasted: bool,
-    /// The same for [`MAX_BACKLOG`], with more reads than are served in that time.
+    /// The longest run since the backlog last cleared.
+    longest: Duration,
+    /// One has lasted for [`MAX_BACKLOG`], with more reads than are served in that time.
     pub is_overloaded: bool,
 }
 
 impl Pacer {
-    /// How long until a read may leave, at a peer whose last answer had this `lag`.
-    pub fn rest(&self, lag: Duration, now: Instant) -> Duration {
-        match (self.pace, self.earned) {
-            (Some(pace), (earned @ ..0.0, Some(at))) if self.batch == 0 => {
-                at + Self::gap(pace, lag).mul_f64(-earned).min(MAX_STALL.mul_f64(knob("REST", 1.0)))
-                    - now
-            }
-            _ => Duration::ZERO,
+    /// The requests that the leaf may have open at each of its `homes`, however few are served. That
+    /// falls as soon as answers `lag`, since the peer's word must come through the same queue.
+    pub fn least_open(&self, lag: Duration, homes: u8, now: Instant) -> usize {
+        let ample = OPEN_READS / usize::from(homes);
+        if self.cleared_at.is_some_and(|at| now < at + MAX_STALL) {
+            return ample;
         }
+        let by_lag = ample as f64 * PING_AFTER.div_duration_f64(lag).powi(2);
+        let share = self.pace.map_or(0.0, |pace| PEER_QUEUE.div_duration_f64(pace));
+        (by_lag.max(share) as usize).clamp(2, ample)
     }
 
-    /// Whether the peer has room to spare, for a read that is late anyway.
-    pub fn has_spare(&self, lag: Duration, now: Instant) -> bool {
-        let gap = |pace| Self::gap(pace, lag.mul_f64(knob("SPARE", 4.0))).min(MAX_STALL);
-        self.pace.zip(self.earned.1).is_none_or(|(pace, at)| now >= at + gap(pace))
+    pub fn on_served(&mut self, lag: Duration) {
+        (self.lag, self.batch) = (lag, 0);
     }
 
-    pub fn on_sent(&mut self, lag: Duration, now: Instant) {
-        let (Some(pace), (earned, Some(at))) = (self.pace, self.earned) else {
-            return self.earned = (0.0, Some(now));
-        };
-        let most = MAX_STALL.div_duration_f64(pace) * knob("DEPTH", 0.25);
-        let earned = most.min(earned + (now - at).div_duration_f64(Self::gap(pace, lag)));
-        let batch = knob("BATCH", 8.0);
-        self.batch = if earned >= 0.0 { batch as u8 - 1 } else { self.batch.saturating_sub(1) };
-        self.earned = ((earned - 1.0).max(-batch), Some(now));
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.batch > 0 || self.earned_by(now) >= 0.0
     }
 
-    /// The fair pace at a lag of a [`TICK`], and far quicker below that.
-    fn gap(pace: Duration, lag: Duration) -> Duration {
-        pace.mul_f64(
-            (lag.as_secs_f64() * 1e3 / knob("TARGET", 50.0))
-                .powf(knob("POWER", 2.0))
-                .min(knob("CAP", 4.0)),
-        )
+    /// Whether the peer has room even for a read that is late anyway.
+    pub fn has_spare(&self, now: Instant) -> bool {
+        self.pace
+            .zip(self.earned.1)
+            .is_none_or(|(pace, at)| now >= at + gap(pace, 4 * self.lag, 16.0))
+    }
+
+    pub fn on_sent(&mut self, now: Instant) {
+        let earned = self.earned_by(now);
+        self.batch = if earned >= 0.0 { BATCH } else { self.batch }.saturating_sub(1);
+        self.earned = (earned - 1.0, Some(now));
+    }
+
+    fn earned_by(&self, now: Instant) -> f64 {
+        let (Some(pace), (earned, Some(at))) = (self.pace, self.earned) else { return 0.0 };
+        let since = (now - at).div_duration_f64(gap(pace, self.lag, 2.0));
+        CROWDED.div_duration_f64(pace).min(earned.max(-f64::from(BATCH)) + since)
     }
 }
 
+/// The time between reads. It is the fair `pace` at a lag of a [`TICK`], and at `most` so many times that.
+/// It is far shorter at less, so that what some leave unused goes to the others.
+fn gap(pace: Duration, lag: Duration, most: f64) -> Duration {
+    pace.mul_f64(lag.div_duration_f64(TICK).powi(2).min(most)).min(MAX_STALL / 2)
+}
+
 impl Gate {
-    /// How many requests may be open. A reader that `is_starved` of processor time has a queue of
-    /// its own, and fewer requests would only make it fall behind.
-    pub fn limit(
-        &self,
-        path: Duration,
-        lag: Duration,
-        is_starved: bool,
-        homes: u8,
-        now: Instant,
-    ) -> usize {
-        let time = path + if is_starved { CROWDED } else { PEER_QUEUE.mul_f64(knob("QUEUE", 1.0)) };
-        let by_rate = f64::from(self.lately_served(now)) * time.div_duration_f64(CROWDED);
-        let ample = OPEN_READS / usize::from(homes);
-        let by_lag = ample as f64 * (knob("FALL", 20.0) / 1e3 / lag.as_secs_f64()).powi(2);
-        (by_rate as usize)
-            .clamp((by_lag as usize).clamp(knob("FLOOR", 1.0) as usize, ample), READS_IN_FLIGHT)
+    /// How many requests are served in `time`, at the recent rate.
+    pub fn served_in(&self, time: Duration, now: Instant) -> usize {
+        let spans = time.div_duration_f64(CROWDED);
+        READS_IN_FLIGHT.min((f64::from(self.lately_served(now)) * spans) as usize)
     }
 
     pub fn on_served(&mut self, now: Instant) {
@@ -137,13 +139,13 @@ impl Gate {
     }
 
     /// The oldest. But while the backlog grows the oldest prompt reads will be late anyway, so the newest
-    /// goes first, in turn with the oldest patient one.
-    pub fn next(&self, is_growing: bool) -> Option<ReadId> {
+    /// goes first if it `may_leave`, in turn with the oldest patient one.
+    pub fn next(&self, is_growing: bool, may_leave: impl Fn(&&ReadId) -> bool) -> Option<ReadId> {
         let patient = self.patient.first();
         if !is_growing {
             return patient.into_iter().chain(self.prompt.first()).min().copied();
         }
-        let prompt = self.prompt.last();
+        let prompt = self.prompt.last().filter(may_leave);
         if self.is_patients_turn { patient.or(prompt) } else { prompt.or(patient) }.copied()
     }
 
@@ -158,7 +160,7 @@ impl Growth {
         if self.reads > self.most_reads {
             let (began, served) = self.current_run(now).map_or((now, 0), |it| (it.0, self.served));
             (self.most_reads, self.run, self.served) = (self.reads, Some((began, now)), served);
-            self.has_lasted |= now >= began + MAX_STALL.mul_f64(knob("LAST", 0.25));
+            self.longest = self.longest.max(now - began);
             self.is_overloaded |= now >= began + MAX_BACKLOG
                 && (now - began) * self.reads as u32 > MAX_BACKLOG * served;
         }
@@ -169,8 +171,14 @@ impl Growth {
         *self = Self { reads: self.reads, ..Self::default() };
     }
 
+    /// Whether the backlog has grown for longer than a host stalls.
+    pub fn has_lasted(&self) -> bool {
+        self.longest >= MAX_STALL / 2
+    }
+
     pub fn is_growing(&self, now: Instant) -> bool {
-        self.has_lasted || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK)
+        self.longest >= MAX_QUEUED
+            || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK)
     }
 
     fn current_run(&self, now: Instant) -> Option<(Instant, Instant)> {

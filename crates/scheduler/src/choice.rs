@@ -257,16 +257,6 @@ impl<'a, R> Choice<'a, R> {
         let among = |count: usize| {
             let soonest = ready.clone().take(count).enumerate().min_by_key(|&(place, peer)| {
                 let reads = self.lane(peer).map_or(0, Lane::reads) as u32;
-                let paced = self.lane(peer).filter(|it| {
-                    it.pacer.pace.is_some()
-                        && self.pool[peer].lag.as_secs_f64() * 1e3 > crate::knob("PINGLAG", 5.0)
-                });
-                if let Some(lane) =
-                    paced.filter(|_| !self.read.wanted.is_long && crate::knob("HOME", 0.0) > 0.0)
-                {
-                    let quiet = self.pool.quiet(peer, self.now).1;
-                    return (TICK + quiet + lane.pacer.rest(self.pool[peer].lag, self.now), 0);
-                }
                 // A folder does not make a further home fetch for a trifle.
                 let handicap = MIN_GAIN / 16 * if is_download { 0 } else { place as u32 };
                 (self.wait_at_home(peer) + self.delay(peer) * reads / 4 + handicap, reads)
@@ -299,13 +289,7 @@ impl<'a, R> Choice<'a, R> {
     fn quicker_than(&mut self, home: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
         let (wanted, now) = (&self.read.wanted, self.now);
         let at_home = self.wait_at_home(home);
-        if at_home <= MIN_GAIN
-            || (self.pool[home].has_crowd
-                && self.pool[home].lag.as_secs_f64() * 1e3 > crate::knob("STAYLAG", 0.0)
-                && homes.len() > 1
-                && !wanted.is_long
-                && crate::knob("STAY", 1.0) > 0.0)
-        {
+        if at_home <= MIN_GAIN {
             return None;
         }
         let measured = self.wait(home) - self.pool[home].round_trip.unwrap_or_default();
@@ -477,7 +461,7 @@ impl<'a, R> Choice<'a, R> {
     }
 
     fn keep_probing(&mut self, peer: PeerId, interval: Duration) {
-        let interval = if self.pool[peer].is_crowded() { MAX_STALL } else { interval };
+        let interval = self.pool.common_queue(self.now).map_or(interval, |_| MAX_STALL);
         if self.pool[peer].answered_send.is_none_or(|at| self.now >= at + interval) {
             self.pool.probe(peer, self.now, self.now);
         }

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use countdown_model::{CapId, DeviceId};
 
-use crate::timing::MAX_STALL;
+use crate::admission::OPEN_READS;
+use crate::timing::{MAX_STALL, PEER_QUEUE};
 
 /// A serving peer's readers, in the last whole span of [`MAX_STALL`] and in the one that is under way.
 #[derive(Default)]
@@ -52,15 +53,14 @@ impl Crowd {
         leaves.insert(leaf);
         let leaves = leaves.len().max(last.devices.get(&device).map_or(0, BTreeSet::len));
         let devices = last.devices.len().max(this.devices.len());
-        let is_crowd = (crate::knob("MOST", 2.0) * last.late_devices.max(this.late_devices) as f64)
-            as usize
-            > devices;
+        // Those that are not late yet may be so in a moment, so only a whole span can show that there is no crowd.
+        let was_late = last.devices.get(&device).is_some_and(|it| !it.is_empty());
+        let is_crowd = !was_late || 2 * last.late_devices.max(this.late_devices) > devices;
         let (since, served_then) = last.start.or(this.start)?;
-        let rivals = devices * leaves;
-        let pace = (now - since).mul_f64(rivals as f64 / (served - served_then).max(1) as f64);
-        let is_crowd = is_crowd
-            || (crate::knob("FIRST", 1.0) > 0.0
-                && last.devices.get(&device).is_none_or(BTreeSet::is_empty));
-        (is_crowd && rivals > 1).then_some(pace)
+        let each = (now - since).div_f64(served.saturating_sub(served_then).max(1) as f64);
+        // Readers that are all late for another cause slow down, and must not be told to slow further.
+        let each = each.clamp(Duration::from_micros(1), PEER_QUEUE / OPEN_READS as u32);
+        let rivals = (devices * leaves) as u32;
+        (is_crowd && rivals > 1).then(|| each * rivals)
     }
 }

@@ -49,8 +49,6 @@ pub struct Lane {
     /// For short reads, and for long ones.
     pub gates: [Gate; 2],
     pub pacer: Pacer,
-    /// When the peer last said that it has no crowd.
-    pub cleared_at: Option<Instant>,
     /// When the peer was last told that its replies are late.
     pub told_late_at: Option<Instant>,
     pub backlog_bytes: u64,

@@ -4,13 +4,13 @@
 //!
 //! 1. A leaf keeps to its *homes*, the first peers in its own order that serve. Each read goes to the
 //!    home that will answer soonest, and to another peer only if that is measurably quicker.
-//! 2. A leaf has as many requests open at a peer as that serves promptly. The rest wait unsent, so they can move
-//!    for free. A backlog that keeps growing is served newest first. Only once it holds seconds of
-//!    work are its oldest reads refused.
+//! 2. A leaf has as many requests open at a peer as that serves promptly, and in a crowd keeps to its
+//!    share. The rest wait unsent, so they can move for free. A backlog that keeps growing is served
+//!    newest first. Only once it holds seconds of work are its oldest reads refused.
 //! 3. A repeat may cost a unit. So a request that was sent moves only when its peer has given it back,
 //!    has made no progress for seconds, or is silent while another answers.
 //!
-//! `journal/one-scheduler.md` and `journal/admission.md` have the reasons and the measurements.
+//! `journal/one-scheduler.md` and `journal/pacing-a-crowd.md` have the reasons and the measurements.
 
 mod admission;
 mod choice;
@@ -28,15 +28,6 @@ mod site;
 mod speed;
 pub mod timing;
 mod yielding;
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.into(), v.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
 
 pub use connection::{ConnectionId, Frame, Settled};
 pub use crowd::Crowd;

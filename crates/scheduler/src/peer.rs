@@ -76,8 +76,6 @@ pub struct Peer {
     pub progress_at: Option<Instant>,
     /// When it last served a short read.
     pub short_at: Option<Instant>,
-    /// Its last word was that it has a crowd.
-    pub has_crowd: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -113,7 +111,6 @@ impl Peer {
             served: 0,
             progress_at: None,
             short_at: None,
-            has_crowd: false,
         }
     }
 
@@ -132,19 +129,6 @@ impl Peer {
         self.answered_send = self.answered_send.max(Some(sent_at));
         self.redial.reset();
         self.on_round_trip(now - sent_at);
-    }
-
-    /// Whether its answers wait in a queue that most of its readers share.
-    pub fn is_crowded(&self) -> bool {
-        self.has_crowd && self.lag > PING_AFTER
-    }
-
-    /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
-    pub fn sample_lag(&mut self, took: Duration, is_exact: bool) {
-        let lag = took.saturating_sub(self.round_trip.unwrap_or_default());
-        if is_exact || lag < self.lag {
-            self.lag = lag;
-        }
     }
 
     /// Whether it does not answer, and may well do so yet.

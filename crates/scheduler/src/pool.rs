@@ -11,7 +11,9 @@ use crate::connection::{Connection, ConnectionId, Purpose};
 use crate::peer::{Fault, Peer, PeerId, Standing};
 use crate::read::Event;
 use crate::silence::{NextStep, Patience, SilenceTimer};
-use crate::timing::{IDLE, MAX_PATIENCE, MAX_STALL, MIN_SILENCE, SLOW_MIB, TICK};
+use crate::timing::{
+    CROWDED, IDLE, MAX_PATIENCE, MAX_STALL, MIN_SILENCE, PING_AFTER, RETRY, SLOW_MIB, TICK,
+};
 
 /// One TCP connection cannot fill a long link, nor one task at the peer a quick one. A fourth gained nothing.
 const MAX_LONG_CONNECTIONS: usize = 3;
@@ -34,6 +36,9 @@ pub struct Pool<R> {
     max_connections: usize,
     dials: u64,
     patience: Patience,
+    /// When any peer last answered promptly, and the lag and time of the last late answer.
+    prompt_at: Option<Instant>,
+    late: Option<(Duration, Instant)>,
     pub outputs: Vec<Output<R>>,
     /// Something has happened that may move a read.
     pub has_news: bool,
@@ -51,6 +56,8 @@ impl<R> Pool<R> {
             max_connections,
             dials: 0,
             patience: Patience::default(),
+            prompt_at: None,
+            late: None,
             outputs: Vec::new(),
             has_news: false,
             grantors_seen_at: None,
@@ -99,6 +106,30 @@ impl<R> Pool<R> {
         let count = self.up(peer).count();
         let apart = if count > MAX_LONG_CONNECTIONS { count as u64 } else { 1 };
         Some(self[peer].pace.bytes_in(time)? * apart)
+    }
+
+    /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
+    pub fn sample_lag(&mut self, id: PeerId, took: Duration, is_exact: bool, now: Instant) {
+        let peer = &mut self.peers[id.0];
+        let lag = took.saturating_sub(peer.round_trip.unwrap_or_default());
+        if is_exact || lag < peer.lag {
+            peer.lag = lag;
+            self.late = (lag > PING_AFTER).then_some((lag, now)).or(self.late);
+            self.prompt_at = (lag <= PING_AFTER).then_some(now).or(self.prompt_at);
+        }
+    }
+
+    /// How long any peer may well take, while answers keep coming and all are late. Pings and
+    /// handshakes would then only add to an overload. Beside a peer that stalls, others are prompt.
+    pub fn common_queue(&self, now: Instant) -> Option<Duration> {
+        let (lag, at) = self.late.filter(|(_, at)| now < *at + MAX_STALL)?;
+        self.prompt_at.is_none_or(|it| at >= it + TICK).then(|| (2 * lag).clamp(RETRY, CROWDED))
+    }
+
+    /// What `peer`'s last answer took beyond the round trip, or what its next has taken so far.
+    pub fn lag(&self, peer: PeerId, now: Instant) -> Duration {
+        let path = self[peer].round_trip.unwrap_or_default();
+        self[peer].lag.max(self.quiet(peer, now).0.saturating_sub(path))
     }
 
     /// Whether this process has lately been short of processor time.
@@ -264,17 +295,8 @@ impl<R> Pool<R> {
         // A starved reader's alarms are its own, and each move would starve it further.
         let most = if self.is_starved(now) { Duration::MAX } else { MAX_PATIENCE };
         let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
-        // Each ping would make a crowd's queue longer.
-        let queue = if self[id.peer].has_crowd {
-            (self[id.peer].lag.max(TICK)).mul_f64(crate::knob("PING", 2.0)).min(MAX_STALL / 4)
-        } else {
-            Duration::ZERO
-        };
-        let queue = if self[id.peer].lag.as_secs_f64() * 1e3 > crate::knob("PINGLAG", 5.0) {
-            queue
-        } else {
-            Duration::ZERO
-        };
+        let queue = self.common_queue(now).unwrap_or_default();
+        let patience = patience.max(queue);
         // A handshake takes two round trips.
         let on_its_way = 2 * self[id.peer].site.distance();
         let connection = self.get_mut(id).filter(|it| !it.is_spent())?;

@@ -135,7 +135,7 @@ impl SilenceTimer {
         due
     }
 
-    /// To be called while replies are awaited. The caller must act on [`NextStep::Ping`].
+    /// To be called while replies are awaited, which may wait in a `queue`. The caller must act on [`NextStep::Ping`].
     pub fn judge(&mut self, queue: Duration, patience: Duration, now: Instant) -> NextStep {
         let ping_at = self.quiet_since
             + self.round_trip.smoothed().max(queue)

@@ -18,7 +18,7 @@ pub const TICK: Duration = Duration::from_millis(50);
 pub const RETRY: Duration = TICK.saturating_mul(2);
 /// How often a busy connection's round trip is measured.
 pub const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(4);
-/// A peer may have as many of a leaf's requests as it serves in this time, or half that among rivals. So an overloaded one answers in time.
+/// A peer may have as many of a leaf's requests as it serves in this time, or half that in a crowd or without units. So an overloaded one answers in time.
 pub const PEER_QUEUE: Duration = TICK.saturating_mul(2);
 /// A path on which a MiB takes longer is thin.
 pub const SLOW_MIB: Duration = Duration::from_millis(200);

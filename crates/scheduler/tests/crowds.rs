@@ -70,7 +70,6 @@ struct Farm {
     start: Instant,
     ms: u64,
     noise: u64,
-    lags: Vec<u64>,
 }
 
 impl Farm {
@@ -99,7 +98,6 @@ impl Farm {
             start: Instant::now(),
             ms: 0,
             noise: 1,
-            lags: vec![],
         }
     }
 
@@ -117,9 +115,6 @@ impl Farm {
         let weights: u64 = self.jobs.iter().map(|it| it.weight).sum();
         for _ in 0..for_ms {
             self.ms += 1;
-            self.lags.push(
-                self.peers[0].queue.back().map_or(0, |it| (it.0 / 1000).saturating_sub(self.ms)),
-            );
             for peer in 0..PEERS {
                 let (pct, stall_ms) = (self.peers[peer].stolen_pct, 20 + self.draw(180));
                 if self.ms >= self.peers[peer].stalled_until_ms
@@ -250,7 +245,7 @@ impl Farm {
 #[test]
 fn most_of_the_peak_is_served_in_time_by_few_busy_jobs_and_by_many_light_ones() {
     for (jobs, times, least_pct) in
-        [(6, 2, 95), (6, 4, 95), (30, 2, 90), (100, 2, 65), (100, 4, 85)]
+        [(6, 2, 95), (6, 4, 95), (30, 2, 95), (100, 2, 95), (100, 4, 90)]
     {
         let mut farm = Farm::new(jobs);
         farm.offer(2_000, PEAK * 7 / 10);
@@ -305,74 +300,24 @@ fn peers_that_stall_and_are_not_full_build_up_no_backlog() {
 }
 
 #[test]
-#[ignore]
-fn sweep() {
-    let mut out = String::new();
-    let cases = [(6, 0), (30, 0), (100, 0), (250, 0), (100, 1)];
-    let rows = std::thread::scope(|s| {
-        cases
-            .map(|(jobs, cpu)| {
-                s.spawn(move || {
-                    let mut row = format!("{jobs}/{cpu}:");
-                    let mut farm = Farm::new(jobs);
-                    if cpu == 1 {
-                        farm.peers
-                            .iter_mut()
-                            .for_each(|it| (it.reply_us, it.packet_us) = (500, 1_500));
-                    }
-                    let phases = [
-                        (2_000, PEAK / 2),
-                        (2_000, PEAK * 9 / 10),
-                        (5_000, PEAK * 2),
-                        (4_000, PEAK * 4),
-                        (3_000, PEAK / 2),
-                        (4_000, PEAK * 4),
-                        (1_000, PEAK / 2),
-                    ];
-                    phases.iter().for_each(|it| farm.offer(it.0, it.1));
-                    let mut at = 0;
-                    for (ms, rate) in &phases[..6] {
-                        row += &format!(
-                            " {}",
-                            100_000 * farm.in_time(|it| (at..at + ms).contains(&it.began_ms)).0
-                                / (ms * PEAK.min(*rate))
-                        );
-                        at += ms;
-                    }
-                    if std::env::var("TR") == Ok(format!("{jobs}/{cpu}")) {
-                        for t in (3_800..20_000).step_by(200) {
-                            let sent = farm.reads.iter().filter(|it| {
-                                it.wait_ms
-                                    .is_some_and(|w| (t..t + 200).contains(&(it.began_ms + w)))
-                            });
-                            let mut w = Vec::from_iter(sent.map(|it| it.wait_ms.unwrap()));
-                            w.sort();
-                            w.push(0);
-                            println!(
-                                "T {t} q {} served {} intime {} p10 {} p50 {} p90 {}",
-                                farm.lags[t as usize],
-                                w.len(),
-                                w.iter().filter(|it| **it < 200).count(),
-                                w[w.len() / 10],
-                                w[w.len() / 2],
-                                w[w.len() * 9 / 10]
-                            );
-                        }
-                    }
-                    row
-                })
-            })
-            .map(|it| it.join().unwrap())
-    });
-    out += &rows.join(" | ");
-    for (jobs, pct) in [(12, 30), (12, 55), (60, 55)] {
-        let mut farm = Farm::new(jobs);
-        farm.jobs.iter_mut().for_each(|it| it.delay_ms = 4);
-        farm.jobs[0].weight = 6;
-        farm.peers.iter_mut().for_each(|it| (it.stolen_pct, it.reply_us) = (pct, 150));
-        farm.offer(10_000, 9_600);
-        let (quick, all) = farm.in_time(|it| (2_000..9_000).contains(&it.began_ms));
-        out += &format!(" s{:.1}", 100.0 - 100.0 * quick as f64 / all as f64);
-    }
-    println!("R {out}");
+fn a_crowd_keeps_its_bursts_together_where_packets_cost_more_than_reads() {
+    let mut farm = Farm::new(100);
+    farm.peers.iter_mut().for_each(|it| (it.reply_us, it.packet_us) = (REPLY_US / 3, REPLY_US));
+    farm.offer(2_000, PEAK * 7 / 10);
+    farm.offer(4_500, PEAK * 4);
+    let served = farm.in_time(|it| (3_000..6_000).contains(&it.began_ms)).0;
+    // With a packet for each read, they could serve only three quarters of the peak.
+    assert!(served >= 3 * PEAK, "{served}");
+}
+
+#[test]
+fn the_backlog_of_an_overload_keeps_few_of_the_later_reads_waiting() {
+    let mut farm = Farm::new(100);
+    farm.offer(1_000, PEAK / 2);
+    farm.offer(2_000, PEAK * 2);
+    farm.offer(3_500, PEAK / 2);
+    let (quick, all) = farm.in_time(|it| (3_000..6_000).contains(&it.began_ms));
+    assert!(100 * quick >= 90 * all, "{quick} of {all}");
+    farm.offer(6_000, 0);
+    assert!(farm.reads.iter().all(|it| it.wait_ms.is_some()));
 }

@@ -75,8 +75,6 @@ def pin_servers(run: Path) -> None:
             words = (thread / "cmdline").read_text()
             if "serve" in words.split("\0") and str(run) in words and "servers-" in words:
                 os.sched_setaffinity(int(thread.name), SERVERS)
-                if os.environ.get("T_PRIO") and (thread / "comm").read_text().startswith("refills"):
-                    os.sched_setscheduler(int(thread.name), os.SCHED_FIFO, os.sched_param(1))
 
 
 def play(args: argparse.Namespace, work: Path, case: Case) -> dict[str, Any]:
@@ -99,7 +97,6 @@ def play(args: argparse.Namespace, work: Path, case: Case) -> dict[str, Any]:
     if not (run / "out/report.json").exists():
         print(printed[-2000:])
         sys.exit(2)
-    print(*(it[13:] for it in printed.splitlines() if it.startswith("time in load, typ")))
     return json.loads((run / "out/report.json").read_text())
 
 

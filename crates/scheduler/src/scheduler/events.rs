@@ -143,9 +143,9 @@ impl<R: Clone> Scheduler<R> {
             peer.round_trip = Some(round_trip);
             peer.delay.sample(now - sent_at, now);
         }
-        peer.sample_lag(now - sent_at, shows_lag);
         peer.is_cut_off = is_cut_off;
         self.pool.has_news |= is_cut_off || peer.on_able(sent_at, now) || was_awaited;
+        self.pool.sample_lag(id.peer, now - sent_at, shows_lag, now);
         if is_cut_off {
             self.pool.blame(id.peer, Fault::Unable, now);
         }
@@ -154,9 +154,8 @@ impl<R: Clone> Scheduler<R> {
     /// The peer has answered [`ToPeer::Late`](countdown_model::read::ToPeer::Late).
     pub fn on_pace(&mut self, id: ConnectionId, cap: CapId, pace: Duration, now: Instant) {
         let Some(leaf) = self.leaves.get_mut(&cap) else { return };
-        leaf.lane_mut(id.peer).pacer.pace = Some(pace).filter(|it| !it.is_zero());
-        leaf.lane_mut(id.peer).cleared_at = pace.is_zero().then_some(now);
-        self.pool[id.peer].has_crowd = !pace.is_zero();
+        let (pacer, has_crowd) = (&mut leaf.lane_mut(id.peer).pacer, !pace.is_zero());
+        (pacer.pace, pacer.cleared_at) = (has_crowd.then_some(pace), (!has_crowd).then_some(now));
         self.pump(cap, id.peer, now);
     }
 
@@ -197,7 +196,7 @@ impl<R: Clone> Scheduler<R> {
         if connection.requests.len() > connection.sent {
             self.pool.outputs.push(Output::Wake(id));
         }
-        self.pool[id.peer].sample_lag((now - request.since).saturating_sub(disk), shows_lag);
+        self.pool.sample_lag(id.peer, (now - request.since).saturating_sub(disk), shows_lag, now);
         self.learn(id.peer, &request, (reply, is_clear), now);
         let mut is_wanted = false;
         if let Some(read) = self.reads.get_mut(&request.read) {
@@ -309,7 +308,7 @@ impl<R: Clone> Scheduler<R> {
                 let lane = leaf.lane_mut(from);
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
                 lane.gates[usize::from(request.is_long)].on_served(now);
-                lane.pacer.batch = 0;
+                lane.pacer.on_served(self.pool[from].lag);
                 leaf.waited_for_units = leaf.waited_for_units << 1 | u128::from(units.waited);
                 leaf.hits_in_a_row = if was_fetched { 0 } else { leaf.hits_in_a_row + 1 };
                 leaf.growth.served = leaf.growth.served.saturating_add(1);

@@ -1,6 +1,6 @@
 //! Moves a read into a lane's backlog, from there onto a connection, and out again.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use countdown_model::CapId;
 use countdown_model::query::Role;
@@ -13,9 +13,9 @@ use crate::connection::Request;
 use crate::leaf::Lane;
 use crate::peer::{PeerId, Standing};
 use crate::pool::{Output, Pool};
-use crate::progress::{Attempt, Homes, Place, Read};
+use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId, Wanted};
-use crate::timing::{MAX_STALL, PING_AFTER, RETRY, TICK};
+use crate::timing::{CROWDED, MAX_STALL, PEER_QUEUE, PING_AFTER, RETRY, TICK};
 
 impl<R: Clone> Scheduler<R> {
     /// Finds a peer for a read that is in no lane, or strands it.
@@ -60,7 +60,7 @@ impl<R: Clone> Scheduler<R> {
         }
         let is_first = lane.gates[usize::from(is_long)].waiting() == 0;
         let is_paced = lane.pacer.pace.is_some();
-        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, read, None, now) {
+        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, &read.wanted, now) {
             return self.send(id, peer, now);
         }
         read.place = Place::Queued(peer);
@@ -81,24 +81,29 @@ impl<R: Clone> Scheduler<R> {
     /// Sends as much of a lane's backlog as there is room for.
     pub(super) fn pump(&mut self, cap: CapId, peer: PeerId, now: Instant) {
         for class in 0..2 {
-            while let Some(leaf) = self.leaves.get_mut(&cap)
-                && let is_growing = leaf.growth.is_growing(now)
-                && let newest = leaf.lanes.iter().filter_map(|it| it.gates[0].prompt.last()).max()
-                && let holds = leaf.growth.has_lasted.then(|| {
-                    newest.is_some_and(|id| {
-                        now < self.reads[id].since + MAX_STALL.mul_f64(crate::knob("HOLD", 1.0))
-                    })
-                })
-                && let lane = leaf.lane_mut(peer)
-                && let Some(id) = lane.gates[class].next(is_growing)
+            while let Some(id) = self.next_in(cap, peer, class, now)
+                && let Some(lane) = self.leaves.get_mut(&cap).map(|it| it.lane_mut(peer))
                 && self.pool.is_up(peer)
-                && has_room(lane, &self.pool, &self.reads[&id], holds, now)
+                && has_room(lane, &self.pool, &self.reads[&id].wanted, now)
             {
                 lane.gates[class].is_patients_turn ^= true;
                 self.detach(id);
                 self.send(id, peer, now);
             }
         }
+    }
+
+    /// The read whose turn it is. One that is late anyway would take another's place in a crowd. So it
+    /// waits until no newer read has been passed over for a second, and then for room to spare.
+    fn next_in(&self, cap: CapId, peer: PeerId, class: usize, now: Instant) -> Option<ReadId> {
+        let leaf = self.leaves.get(&cap)?;
+        let (lane, age) = (leaf.lane(peer)?, |id: &ReadId| now - self.reads[id].since);
+        let mut newest = leaf.lanes.iter().filter_map(|it| it.gates[class].prompt.last());
+        let is_held = class == 0 && leaf.growth.has_lasted() && lane.pacer.pace.is_some();
+        let has_spare =
+            !is_held || newest.all(|id| age(id) >= MAX_STALL) && lane.pacer.has_spare(now);
+        lane.gates[class]
+            .next(is_held || leaf.growth.is_growing(now), |id| has_spare || age(id) < PEER_QUEUE)
     }
 
     /// Takes a read out of its lane, and gives its room to the next. A request that is out joins the earlier ones.
@@ -166,21 +171,16 @@ impl<R: Clone> Scheduler<R> {
                 self.pool.hint(lane.peer, ToPeer::Homes { cap, homes });
             }
         }
-        let (lane, lag) = (leaf.lane_mut(peer), self.pool[peer].lag);
+        let lane = leaf.lane_mut(peer);
         // This shares the request's packet, so that word of an overload adds nothing to it.
-        if lag.max(
-            self.pool
-                .quiet(peer, now)
-                .0
-                .saturating_sub(self.pool[peer].round_trip.unwrap_or_default()),
-        ) > PING_AFTER
+        if self.pool.lag(peer, now) > PING_AFTER
             && lane.told_late_at.is_none_or(|at| now >= at + RETRY)
         {
             lane.told_late_at = Some(now);
             self.pool.hint(peer, ToPeer::Late { cap });
         }
         if !is_long {
-            lane.pacer.on_sent(lag, now);
+            lane.pacer.on_sent(now);
         }
         let gate = &mut lane.gates[usize::from(is_long)];
         gate.open += 1;
@@ -220,14 +220,7 @@ impl<R: Clone> Scheduler<R> {
 
 /// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
 /// free to move, until their peer is about to need them.
-fn has_room<R>(
-    lane: &Lane,
-    pool: &Pool<R>,
-    read: &Read<R>,
-    holds: Option<bool>,
-    now: Instant,
-) -> bool {
-    let wanted = &read.wanted;
+fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bool {
     let (peer, gate) = (&pool[lane.peer], &lane.gates[usize::from(wanted.is_long)]);
     let path = peer.round_trip.unwrap_or_default();
     let bytes = || {
@@ -241,29 +234,20 @@ fn has_room<R>(
         || gate.open_bytes + u64::from(wanted.bytes) <= bytes();
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
     // A mirror fetches for many readers.
-    let is_rested = wanted.is_long
-        || matches!(wanted.manner, Manner::Fetch(_))
-        || lane.pacer.rest(peer.lag, now).is_zero()
-            && !(lane.pacer.pace.is_some()
-                && is_stale(read, holds.is_some(), now)
-                && (holds == Some(true) || !lane.pacer.has_spare(peer.lag, now)));
-    // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
-    let misses = if peer.only_waits_for_fetches(now) && (lane.units > 0 || crate::knob("DRY", 1.0) == 0.0) { OPEN_READS } else { 0 };
-    let is_cleared = lane.cleared_at.is_some_and(|at| now < at + MAX_STALL)
-        || matches!(wanted.manner, Manner::Fetch(_));
-    let lag = if is_cleared {
-        Duration::ZERO
-    } else {
-        peer.lag.max(pool.quiet(lane.peer, now).0.saturating_sub(path))
+    let pacer = if matches!(wanted.manner, Manner::Fetch(_)) { None } else { Some(&lane.pacer) };
+    let is_due = wanted.is_long || pacer.is_none_or(|it| it.is_due(now));
+    let least = pacer
+        .map_or(OPEN_READS, |it| it.least_open(pool.lag(lane.peer, now), lane.told_homes, now));
+    let (is_dry, is_crowded) =
+        (lane.units == 0, lane.pacer.pace.is_some() && peer.lag > PING_AFTER);
+    let queue = match pool.is_starved(now) {
+        // The queue is the reader's own, and fewer requests would only make it fall behind.
+        true if !is_crowded => CROWDED,
+        _ if is_crowded || is_dry => PEER_QUEUE / 2,
+        _ => PEER_QUEUE,
     };
-    let limit = gate.limit(path, lag, pool.is_starved(now), lane.told_homes, now) + misses;
-    wanted.manner == Manner::Test || (answers && fits && is_rested && gate.open < limit)
-}
-
-/// Whether the read would be late anyway, and newer ones keep coming.
-fn is_stale<R>(read: &Read<R>, is_growing: bool, now: Instant) -> bool {
-    is_growing
-        && read.wanted.manner == Manner::Prompt
-        && now >= read.since + Duration::from_millis(crate::knob("FRESH", 100.0) as u64)
-        && now < read.first_deadline
+    // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
+    let misses = if peer.only_waits_for_fetches(now) && !is_dry { OPEN_READS } else { 0 };
+    let limit = gate.served_in(path + queue, now).max(least) + misses;
+    wanted.manner == Manner::Test || (answers && fits && is_due && gate.open < limit)
 }
