@@ -29,7 +29,7 @@ def make_show(top: Path) -> None:
 
 
 def measure(binary: Path, homes: Path, last: int) -> None:
-    """`agent-1` holds the busiest shot and the one that never changes, and `agent-2` is an owner."""
+    """`agent-1` holds the busiest shot and the quietest, and `agent-2` is an owner."""
 
     def timed(device: str, line: str) -> Any:
         command: list[str | Path] = [binary, "--json", "--home", homes / device, *line.split()]
@@ -84,7 +84,7 @@ def main() -> None:
         run("grant show --to agent-1 --path shots/sh000 --path shots/sh999 --follow --reads 1k")
         writes = run("grant show --to agent-1 --writes 1k")
         fill = binary.parent / "examples/fill-history"
-        subprocess.run([fill, homes / "admin", folder, writes, str(args.versions - 1)], check=True)
+        subprocess.run([fill, homes / "admin", writes, str(args.versions - 1)], check=True)
         measure(binary, homes, args.versions)
 
 

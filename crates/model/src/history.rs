@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::Publication;
 pub use crate::touched::{Probe, Touched};
 use crate::writing::Delivery;
 use crate::{CapId, DeviceId, Hash, Name, Refusal, Scope, SharePath};
@@ -39,6 +38,14 @@ pub struct Chosen {
     pub root: Hash,
     /// `None` if that has expired, or a release before 0.4 published it.
     pub unix_ms: Option<u64>,
+}
+
+/// When and by whom a version was published.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    /// By the leader's clock.
+    pub unix_ms: u64,
+    pub by: Name,
 }
 
 /// A name for a version, which keeps that from every prune.

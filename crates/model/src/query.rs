@@ -6,6 +6,7 @@ use crate::command::{Holding, Receipt, Version};
 use crate::excludes::Basis;
 use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::group::Endpoint;
+pub use crate::history::Publication;
 use crate::mirror::{Appointment, Claims, Lacked};
 use crate::oversight::{Access, Limits, Listing, Meter, Spelling, TopUpView, Usage};
 use crate::portal::{Portal, SentFile};
@@ -393,14 +394,6 @@ pub struct Replacement {
     pub number: u64,
     /// Whether the device that asks published it.
     pub is_own: bool,
-}
-
-/// When and by whom a version was published.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Publication {
-    /// By the leader's clock.
-    pub unix_ms: u64,
-    pub by: Name,
 }
 
 /// Who owned a restored share in the backup. Any owner's next publication confirms the share.

@@ -84,7 +84,9 @@ fn two_artists_go_through_a_day() {
         &printed,
         &["published version 7 of show: 1 path put back as in version 5", "all stay"],
     );
-    assert_eq!(text(&cluster, "ana/show/shots/sh010/comp.nk"), script);
+    for copy in ["ana", "admin"].map(|it| format!("{it}/show/shots/sh010/comp.nk")) {
+        assert_eq!(text(&cluster, &copy), format!("{script}defocus 2\n"));
+    }
     for folder in ["admin", "ana", "ben"].map(|it| cluster.path(it).join("show/shots/sh010")) {
         assert!(folder.join("final.mov").exists() && !folder.join("take.mov").exists());
     }

@@ -10,6 +10,7 @@ pub(crate) mod liveness;
 pub(crate) mod managers;
 pub(crate) mod member_rights;
 pub(crate) mod meters;
+pub(crate) mod pins;
 pub(crate) mod quotas;
 pub(crate) mod rights;
 pub(crate) mod team_rights;

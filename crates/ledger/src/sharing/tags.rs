@@ -1,7 +1,4 @@
-//! Tags. A tagged version is *pinned*, just as one that a holder's capability names: no prune takes
-//! it, it never expires, and each full mirror copies it.
-
-use std::collections::BTreeSet;
+//! Tags, each of which [pins](crate::rules::pins) its version.
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::editions::Edition;
@@ -9,7 +6,7 @@ use countdown_catalogue::tags::Tagged;
 use countdown_model::command::Done;
 use countdown_model::history::{Chosen, TAGS, Tag, require_tag};
 use countdown_model::query::AuditAction;
-use countdown_model::{Hash, Name, Refusal, ShareId};
+use countdown_model::{Hash, Name, Refusal};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
@@ -80,24 +77,6 @@ impl Ledger {
             mirrors: self.mirrors_holding(share, tagged.edition.version.root),
         };
         Ok(self.tags.of(share).map(view).collect())
-    }
-
-    /// Whether a tag, or a live capability that is not for copying, names `root`.
-    pub(crate) fn is_pinned(&self, share: ShareId, root: Hash) -> bool {
-        self.caps.is_granted_to_holders(share, root) || self.tags.has(share, root)
-    }
-
-    /// The first `count` such roots past `after`, in order.
-    pub(crate) fn pinned_roots(
-        &self,
-        share: ShareId,
-        after: Option<Hash>,
-        count: usize,
-    ) -> Vec<Hash> {
-        let granted = self.caps.granted_roots(share, after).filter(|(_, for_mirror)| !for_mirror);
-        let all = granted.map(|(root, _)| root).take(count);
-        let all = BTreeSet::from_iter(all.chain(self.tags.roots(share, after).take(count)));
-        all.into_iter().take(count).collect()
     }
 }
 
