@@ -94,7 +94,12 @@ impl Batch {
             // Knowing the bytes that the share has gives no right to them.
             let is_known = change.zip(content).is_none_or(|(change, it)| change.replaces(it.hash));
             let author = step.author.filter(|_| *was_own || !is_known);
-            Step { author, is_news: change.is_some(), ..step.clone() }
+            Step {
+                author,
+                is_news: change.is_some(),
+                is_a_chmod: is_known && change.and(content).is_some(),
+                ..step.clone()
+            }
         };
         let (request, steps) =
             (RequestName::from_random(rand::random()), self.steps.iter().map(step).collect());

@@ -198,6 +198,9 @@ impl Change {
             {
                 self.shared.is_none()
             }
+            (Verdict::Create, _) if self.replace == Replace::WasFolder && self.goes_by_share() => {
+                self.shared.is_none()
+            }
             (Verdict::Conflict, Found::File(_)) => self.written_elsewhere.is_none(),
             _ => false,
         }

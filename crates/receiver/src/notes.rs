@@ -10,6 +10,7 @@ use countdown_model::{CapId, GroupId, SharePath};
 use serde::{Deserialize, Serialize};
 
 use crate::hidden::Hidden;
+use crate::rules::Found;
 
 /// A version that the group may have accepted, and what the folder then needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,26 @@ pub struct Step {
     pub removes_folder: bool,
     /// Whether the version changes the path, so that the path shows whether the version was accepted.
     pub is_news: bool,
+    /// Whether the version changes only the file's executable bit, so that its bytes show nothing.
+    #[serde(default)]
+    pub is_a_chmod: bool,
+}
+
+impl Step {
+    /// Whether a version that has `found` at the path is as this step leaves it.
+    pub fn has_led_to(&self, found: Option<Found>) -> bool {
+        match (self.action, found) {
+            // Otherwise the bit is no evidence, as a disk may set it as it likes.
+            (Action::Write(content), _) if self.is_a_chmod => {
+                found == Some(Found::File(Some(content)))
+            }
+            (Action::Write(content), _) => found.and_then(Found::hash) == Some(content.hash),
+            (Action::MakeFolder, _) => found == Some(Found::Folder),
+            // The same delivery may have made a folder in a file's place.
+            (Action::Delete, Some(Found::Folder)) => !self.removes_folder,
+            (Action::Delete, _) => found.is_none(),
+        }
+    }
 }
 
 /// What tells a file from a later save. Its inode does not, on sshfs and exFAT, or in a backup.
@@ -239,6 +260,7 @@ pub mod tests {
             replaces: None,
             removes_folder: false,
             is_news: true,
+            is_a_chmod: false,
         };
         let (group, request) = (GroupId::default(), RequestName::from_random(rand::random()));
         Arc::new(Intent { id: id.into(), group, request, steps: vec![step] })
@@ -267,6 +289,17 @@ pub mod tests {
             assert_eq!(Vec::from_iter(notes.intents()), expected, "after {length} entries");
             assert_eq!(replay(notes.entries()), notes);
         }
+    }
+
+    #[test]
+    fn a_chmod_that_was_refused_does_not_pass_for_published() {
+        let step = Step { is_a_chmod: true, ..intent(1, "a").steps[0].clone() };
+        let sent = step.action.content().unwrap();
+        let earlier = Content { executable: !sent.executable, ..sent };
+        assert_eq!(
+            [sent, earlier].map(|it| step.has_led_to(Some(Found::File(Some(it))))),
+            [true, false]
+        );
     }
 
     #[test]

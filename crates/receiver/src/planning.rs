@@ -287,6 +287,7 @@ impl Plan {
                 replaces: spot.seen().filter(|_| !removes_folder).map(|seen| (seen, kept())),
                 removes_folder,
                 is_news: false,
+                is_a_chmod: false,
             };
             let was_own =
                 claim.own.zip(action.content()).is_some_and(|(own, it)| own.hash == it.hash);

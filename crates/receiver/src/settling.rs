@@ -4,13 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 
 use countdown_model::SharePath;
-use countdown_model::delivery::Action;
 
 use crate::hidden::{self, Hidden};
 use crate::notes::{Intent, Step};
 use crate::owner::Hashes;
 use crate::placing::{keep_exchanged, place, sync};
-use crate::rules::Found;
 use crate::spot::Spot;
 use crate::store::Store;
 
@@ -92,14 +90,9 @@ pub fn lost(store: &Store, intent: &Intent) -> Vec<SharePath> {
 
 /// Whether the `shared` version is as `step` leaves it. One of another group, or of none, shows nothing.
 pub fn is_in(shared: &Hashes, store: &Store, intent: &Intent, step: &Step) -> bool {
-    let is_as_left = match (step.action, shared.get(step.path.path())) {
-        (Action::Write(content), found) => found.and_then(|it| it.hash()) == Some(content.hash),
-        (Action::MakeFolder, found) => found == Some(&Found::Folder),
-        // The same delivery may have made a folder in a file's place.
-        (Action::Delete, Some(Found::Folder)) => !step.removes_folder,
-        (Action::Delete, found) => found.is_none(),
-    };
-    intent.group == store.group && shared.contains_key(&SharePath::root()) && is_as_left
+    intent.group == store.group
+        && shared.contains_key(&SharePath::root())
+        && step.has_led_to(shared.get(step.path.path()).copied())
 }
 
 /// It searches the whole folder, once, only if some file is under neither of its names.

@@ -1,4 +1,4 @@
-//! Random histories of three artists, a job and two owners, on real processes. No confirmed file may be lost,
+//! Random histories of three artists, a job and two owners who also revert, on real processes. No confirmed file may be lost,
 //! nobody's work undone, and no ordinary work refused.
 //!
 //! `COUNTDOWN_EDIT_SEEDS=0..200` plays others, and in those commands are also killed at random moments.
@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::model::{Changes, Due, File, Files, Share, changed, differences, files_in, is_below};
 use super::*;
-use crate::common::{Process, Ran, copy_folder};
+use crate::common::{Process, Ran, copy_folder, eventually};
 
 const SEEDS: Range<u64> = 0..2;
 const STEPS: usize = 80;
@@ -32,7 +32,7 @@ fn random_histories_lose_no_confirmed_file_and_undo_nobodys_work() {
         first.parse().unwrap()..end.parse().unwrap()
     });
     for seed in chosen.clone().unwrap_or(SEEDS) {
-        let cluster = Cluster::with(1, 4);
+        let cluster = Cluster::with(2, 4);
         let mut history = History::begin(&cluster, seed, chosen.is_some());
         (0..STEPS).for_each(|_| history.step());
         (0..history.artists.len()).for_each(|at| history.start_over(at));
@@ -65,6 +65,8 @@ struct History<'a> {
     writer: String,
     reader: String,
     saves: usize,
+    /// The files of the version that has each number as its tag.
+    tagged: Vec<Files>,
 }
 
 impl<'a> History<'a> {
@@ -74,7 +76,12 @@ impl<'a> History<'a> {
             .into_iter()
             .for_each(|it| write(cluster.path("reel").join(it), it));
         let admin = cluster.admin();
-        for line in ["share reel --name reel", "receive reel", "owners reel --add peer-1"] {
+        for line in [
+            "share reel --name reel",
+            "receive reel",
+            "owners reel --add peer-1",
+            "mirror add reel --to peer-2",
+        ] {
             admin.ok(line);
         }
         let mut share = Share::default();
@@ -89,6 +96,7 @@ impl<'a> History<'a> {
             writer: admin.ok("grant reel --to agent-4 --writes 10k --overwrite"),
             reader: admin.ok("grant reel --to agent-4 --follow --reads 100k"),
             saves: 0,
+            tagged: Vec::new(),
         };
         for at in 0..history.artists.len() {
             history.grant(at);
@@ -108,7 +116,9 @@ impl<'a> History<'a> {
                 }
             }
             45..52 => _ = self.submit(at),
-            52..74 => self.update(at),
+            52..68 => self.update(at),
+            68..71 => self.tag(),
+            71..74 => self.revert(),
             74..77 => self.artists[at].backup = self.copy_of(at),
             77..80 => self.restore(at),
             80..85 => self.put(),
@@ -335,6 +345,34 @@ impl<'a> History<'a> {
         let ran = self.run(owner, &format!("share {folder} --name reel --path {path}{leave}"));
         assert_eq!(ran.code, 0);
         self.on_owners_word(owner, ran, [(path, Some(file))].into());
+    }
+
+    fn await_mirror(&self) {
+        eventually("the mirror has the newest version", || {
+            let rows = self.cluster.admin().json("mirror list reel");
+            rows.as_array()?
+                .iter()
+                .any(|it| it["peer"] == "peer-2" && it["state"] == "complete")
+                .then_some(())
+        });
+    }
+
+    fn tag(&mut self) {
+        self.await_mirror();
+        assert_eq!(self.run("admin", &format!("tag reel day-{}", self.tagged.len())).code, 0);
+        self.tagged.push(self.share.files.clone());
+    }
+
+    fn revert(&mut self) {
+        let Some((day, files)) = self.tagged.iter().enumerate().choose(&mut self.random) else {
+            return;
+        };
+        let (line, changes) =
+            (format!("revert reel --to day-{day} --delete"), differences(&self.share.files, files));
+        self.await_mirror();
+        let ran = self.run("peer-1", &line);
+        assert_eq!(ran.code, 0);
+        self.on_owners_word("peer-1", ran, changes);
     }
 
     /// For a command that may replace anything, if it succeeds.
