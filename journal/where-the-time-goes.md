@@ -78,3 +78,11 @@ Idle time is waiting: for the grantors in the first 15 s, and for the next read 
 | Set-up is not the problem | 30,000 devices joined in 13 s (90%) and 51 s (the last machine). A million capabilities were made by 58 s. First copies took 25, 36 and 56 s, and the last had 2.3 times the work | |
 
 These machines cannot judge the target of 1.2 times plain at p99 with all readers counted, since the plain server fails on them too.
+
+# The second run
+
+## The questions, written before it
+
+1. Credit at birth, pacing, quicker routes and pulses have landed since. Is the cold start still 15 s, and what holds it now? One machine shows the grantors' packets, but not what 421 machines make of them.
+2. Do 8,500 jobs, of which 500 start each second, get a first read in 50 ms?
+3. Do the promises hold at the whole size through the brief's three failures? That has never run.

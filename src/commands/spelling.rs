@@ -18,14 +18,12 @@ use countdown_model::{Hash, Name, Refusal, Scope, SharePath, escape};
 use countdown_publisher::{Contents, with_contents};
 use futures::stream::{self, StreamExt};
 
-use self::deleted_links::DeletedLink;
+use self::deleted_links::{DeletedLink, VERSIONS_SEARCHED};
 use super::link_targets::{self, joined};
 use super::scope::Compare;
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
 
-/// A path is looked for in this many of the latest versions, since grants of each may be live.
-const VERSIONS_SEARCHED: usize = 16;
 /// A device that has no copy of a version takes several round trips to list it.
 const VERSIONS_AT_ONCE: usize = 16;
 
@@ -228,7 +226,8 @@ impl Lookup {
         let (mut by_version, mut result) = (BTreeMap::<_, Vec<_>>::new(), Ok(()));
         links.into_iter().for_each(|it| by_version.entry(it.last_in).or_default().push(it.item));
         for (last_in, items) in by_version {
-            match deleted_links::targets(client, (share, versions), &items, last_in).await {
+            let parts = in_parts(&items).await?;
+            match deleted_links::targets(client, (share, versions), parts, last_in).await {
                 Ok(mut targets) => {
                     targets.retain(|it| !self.targets.contains(it));
                     self.targets.extend(targets);

@@ -24,6 +24,7 @@ use crate::deliveries::Deliveries;
 use crate::downloads::Download;
 use crate::folder::{Folder, top};
 use crate::links::{Link, Links};
+use crate::query::option;
 use crate::room::Reservation;
 use crate::uploads::Uploads;
 use crate::visit::Visit;
@@ -123,12 +124,6 @@ impl Site {
         let answer = asked.link.through_renewals(|view| asked.answer(view)).await;
         answer.inspect_err(|refusal| words::log(view.id, &asked.path, refusal))
     }
-}
-
-/// Any other part of a query is ignored, since mail programs add their own.
-pub fn option<'a>(request: &'a Parts, name: &str) -> Option<&'a str> {
-    let pairs = request.uri.query()?.split('&');
-    pairs.map(|it| it.split_once('=').unwrap_or((it, ""))).find(|it| it.0 == name).map(|it| it.1)
 }
 
 impl Asked<'_> {

@@ -21,15 +21,13 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::answer::Site;
-use crate::socket::Socket;
+use crate::socket::{STALL_LIMIT, Socket};
 use crate::visit::Visit;
 
 /// Connections that have shown no link. The oldest makes way for a new one.
 const MAX_STRANGERS: u64 = 1_024;
 /// The time to send a request's head. A new connection must fit its handshake in it too.
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
-/// A viewer that takes no byte for this long is cut off. A paused player then asks again by itself.
-pub const STALL_LIMIT: Duration = Duration::from_secs(600);
 /// Room for the longest path, with each byte escaped, and a browser's headers.
 const HEAD_BYTES: usize = 32 << 10;
 

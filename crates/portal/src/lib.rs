@@ -8,7 +8,7 @@
 //! | `address` | The certificate, and the URL that links start with |
 //! | `door`, `socket`, `visit` | Connections, and their bounds |
 //! | `links` | From a secret to its capability |
-//! | `answer` | One request |
+//! | `answer`, `query` | One request |
 //! | `body` | A file's bytes, at the viewer's pace |
 //! | `room` | The budget of memory |
 //! | `folder`, `page`, `order`, `lists`, `words`, `media`, `wget` | What a viewer sees |
@@ -29,6 +29,7 @@ mod media;
 mod order;
 mod outbox;
 mod page;
+mod query;
 mod room;
 mod socket;
 mod uploads;

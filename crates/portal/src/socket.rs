@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use countdown_host::tcp::{is_full, unsent_bytes};
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ use tokio::net::TcpStream;
 
 use crate::deliveries::Tally;
 
+/// A viewer that takes no byte for this long is cut off. A paused player then asks again by itself.
+pub const STALL_LIMIT: Duration = Duration::from_secs(600);
 /// TLS adds less than one byte to this many.
 const BYTES_PER_OVERHEAD: u64 = 64;
 /// More than the headers that may come before a chunk, in the reply and in a range of several.

@@ -8,7 +8,8 @@ use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::{Refusal, Scope};
 use countdown_publishing::deleted_links::traces_on_the_way_to;
 
-use super::{VERSIONS_SEARCHED, in_parts};
+/// A path is looked for in this many of the latest versions, since grants of each may be live.
+pub const VERSIONS_SEARCHED: usize = 16;
 
 /// A link that was on the way to `item`.
 pub struct DeletedLink {
@@ -40,12 +41,12 @@ pub async fn among(
     Ok(items.iter().filter_map(link).collect())
 }
 
-/// Where the links on `items` led, of which `last_in` is the last version. `versions` has the latest first.
+/// Where the links in `parts` led, of which `last_in` is the last version. `versions` has the latest first.
 /// Fails if that version's publisher is silent, and no other owner knows.
 pub async fn targets(
     client: &Client,
     (share, versions): (&ShareView, &[KeptVersion]),
-    items: &[Scope],
+    parts: Vec<Scope>,
     last_in: u64,
 ) -> Result<Vec<Scope>, Refusal> {
     // No live capability could read a version that is not kept.
@@ -55,7 +56,7 @@ pub async fn targets(
     };
     let publisher = versions[at].published.as_ref().map_or(&share.publisher, |it| &it.by);
     let mut targets = Vec::new();
-    for paths in in_parts(items).await? {
+    for paths in parts {
         let roots = versions[..=at].iter().map(|it| it.root).collect();
         let answers = ask_where_links_led(client, share, roots, paths).await?;
         if !answers.contains_key(publisher) && answers.values().all(Option::is_none) {

@@ -32,10 +32,10 @@ use tokio::time::timeout;
 use self::plan::{Item, Plan};
 pub use self::store::Upload;
 use self::store::{Store, fault};
-use crate::answer::option;
-use crate::door::STALL_LIMIT;
 use crate::folder::top;
 use crate::links::Link;
+use crate::query::option;
+use crate::socket::STALL_LIMIT;
 use crate::visit::Visit;
 use crate::{page, words};
 

@@ -102,6 +102,15 @@ pub enum Hold {
     AnotherUsers,
 }
 
+/// A file of the share that the folder lacks, and by its record never had.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Unseen {
+    path: SharePath,
+    content: [u8; 16],
+    /// The folder knows what the versions up to this one did at the path.
+    known_until: u64,
+}
+
 impl Hold {
     pub fn is_about_rot(self) -> bool {
         matches!(self, Self::Rotten | Self::NameOfRotten)
@@ -143,7 +152,7 @@ pub struct Proposal {
     pub continues: Option<Hash>,
     /// The files and links outside the scope that leave the share, as a lost version withdrew them.
     pub withdrawn_outside: Vec<SharePath>,
-    unseen: Vec<others_files::Unseen>,
+    unseen: Vec<Unseen>,
     record: Record,
     /// False while a watched folder seems to be being deleted. A new record in it would make `rm -r` fail, and
     /// the watch has the record in memory.

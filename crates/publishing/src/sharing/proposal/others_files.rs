@@ -10,17 +10,8 @@ use std::iter::successors;
 use countdown_model::SharePath;
 use countdown_model::query::Replacement;
 
-use super::{Comparison, Hold, Proposal};
+use super::{Comparison, Hold, Proposal, Unseen};
 use crate::base::{Merge, State, fact, identity};
-
-/// A file of the share that the folder lacks, and by its record never had.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Unseen {
-    path: SharePath,
-    content: [u8; 16],
-    /// The folder knows what the versions up to this one did at the path.
-    known_until: u64,
-}
 
 impl Comparison<'_> {
     pub(super) fn unseen(&self, merge: &Merge) -> Vec<Unseen> {
