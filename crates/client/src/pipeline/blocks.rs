@@ -21,7 +21,7 @@ use super::allowance::{Allowance, Guessed, Stake};
 use super::device_cache::{DeviceCache, Found, MIN_SHARED_BYTES, OnDisk, Place};
 use super::forecast::{Forecast, Limits};
 use super::memory::{Memory, Room};
-use super::parts::{self, LONG_BYTES, Parts};
+use super::parts::{self, LONG_BYTES};
 use super::spill::{self, Slot, Spill};
 use super::stake_log::StakeLog;
 use super::store::{Block, Evicted, Held, Key, Origin, RECENT_BYTES, Store, in_block};
@@ -243,7 +243,7 @@ impl BlockReader {
         };
         match whole {
             Some(flight) => Ok(flight.await?.entry),
-            None => Ok(self.fetch_part(key, None, &range).await?.0),
+            None => Ok(self.fetch_part(key, None, &range, false).await?.0),
         }
     }
 
@@ -327,12 +327,15 @@ impl BlockReader {
                     Source::Ready(bytes) => bytes,
                     Source::Whole(flight) => flight.await?.read(&range),
                     Source::Part(part, None) => {
-                        self.fetch_part(key, Some(entry), &part).await?.1.get(&range)
+                        let (_, start, bytes) =
+                            self.fetch_part(key, Some(entry), &part, true).await?;
+                        parts::within(start, &bytes, &range)
                     }
                     Source::Part(part, Some(next)) => {
-                        let later = self.fetch_part(after(&key), Some(entry), &next);
-                        let both = join(self.fetch_part(key, Some(entry), &part), later);
-                        Box::pin(both).await.0?.1.get(&range)
+                        let later = self.fetch_part(after(&key), Some(entry), &next, false);
+                        let both = join(self.fetch_part(key, Some(entry), &part, true), later);
+                        let (_, start, bytes) = Box::pin(both).await.0?;
+                        parts::within(start, &bytes, &range)
                     }
                     Source::Disk(slot, need) => {
                         let read = tokio::select! {
@@ -500,13 +503,14 @@ impl BlockReader {
         Ok((block, on_disk))
     }
 
-    /// Also gives the parts of its block that were there.
+    /// Gives its start and its bytes. A mount keeps none that `is_read_now`, as the kernel does that.
     async fn fetch_part(
         &self,
         (path, index, _): Key,
         entry: Option<FileEntry>,
         range: &Range<u64>,
-    ) -> Result<(FileEntry, Arc<Parts>), Refusal> {
+        is_read_now: bool,
+    ) -> Result<(FileEntry, u64, Bytes), Refusal> {
         let (Range { start, end }, capability) = (parts::around(range), self.1.patient());
         let read = pin!(capability.read_once(&path, start, end - start));
         let length = length_of(entry, index).min(end - start);
@@ -518,11 +522,11 @@ impl BlockReader {
         let key = self.key(&path, Some(entry), index);
         let held = store.blocks.get(&key);
         let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
-        Arc::make_mut(&mut parts).add(start, &bytes);
         if !matches!(held, Some(Held::Whole(_))) {
-            store.keep(key, Held::Parts(parts.clone()));
+            Arc::make_mut(&mut parts).add(start, &bytes, !(is_read_now && store.is_mount()));
+            store.keep(key, Held::Parts(parts));
         }
-        Ok((entry, parts))
+        Ok((entry, start, bytes))
     }
 
     /// Runs `read` once there is room for its `bytes`. Also gives that room, to hold until they are stored.

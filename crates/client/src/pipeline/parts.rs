@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::memory::MIN_WEIGHT;
 use crate::{BLOCK_BYTES, Depth};
 
 /// More than a header, and more than the kernel's reads of a stream are out of order.
@@ -45,41 +46,50 @@ pub(crate) fn is_stream(evidence: u64, bytes: u64, length: u64) -> bool {
     length > BLOCK_BYTES + ALIGNMENT || (evidence >= STREAM_EVIDENCE && bytes >= LONG_BYTES)
 }
 
-/// The parts of one block that were fetched, by their offsets in the file.
+/// The parts of one block that were fetched, by their ranges in the file. Some have kept their bytes.
 #[derive(Clone, Default)]
-pub(crate) struct Parts(Vec<(u64, Bytes)>);
+pub(crate) struct Parts(Vec<(Range<u64>, Option<Bytes>)>);
 
 impl Parts {
     pub fn get(&self, range: &Range<u64>) -> Option<Bytes> {
-        self.0.iter().find_map(|(start, bytes)| {
-            let from = range.start.checked_sub(*start)?;
-            let part = bytes.get(from as usize..(range.end - start) as usize)?;
-            Some(bytes.slice_ref(part))
-        })
+        self.0.iter().find_map(|(part, bytes)| within(part.start, bytes.as_ref()?, range))
     }
 
-    pub fn add(&mut self, start: u64, bytes: &[u8]) {
-        // A copy, which does not keep the rest of a receive buffer alive.
-        self.0.push((start, Bytes::copy_from_slice(bytes)));
+    pub fn add(&mut self, start: u64, bytes: &Bytes, keeps_bytes: bool) {
+        // A short part shares its receive buffer with others, and would keep all of that alive.
+        let own = || match bytes.len() > MIN_WEIGHT {
+            true => bytes.clone(),
+            false => Bytes::copy_from_slice(bytes),
+        };
+        self.0.push((start..start + bytes.len() as u64, keeps_bytes.then(own)));
     }
 
-    pub fn bytes(&self) -> usize {
-        self.0.iter().map(|(_, bytes)| bytes.len()).sum()
+    /// The memory that they take.
+    pub fn weight(&self) -> usize {
+        let slack = |length| if length > MIN_WEIGHT { MIN_WEIGHT / 4 } else { 0 };
+        let kept = self.0.iter().filter_map(|(_, bytes)| Some(bytes.as_ref()?.len()));
+        kept.map(|length| length + slack(length)).sum::<usize>() + size_of_val(&self.0[..])
     }
 
     /// Whether a read that misses at `offset` should fetch the whole block.
     pub fn call_for_the_whole(&self, offset: u64) -> bool {
         let before = |offset: &u64| {
-            let reaches = |(start, bytes): &&(u64, Bytes)| {
-                let length = bytes.len() as u64;
-                length != PIECE_BYTES && (start + 1..=start + length).contains(offset)
+            let reaches = |part: &&Range<u64>| {
+                part.end - part.start != PIECE_BYTES && (part.start + 1..=part.end).contains(offset)
             };
-            self.0.iter().find(reaches).map(|(start, _)| *start)
+            self.0.iter().map(|(part, _)| part).find(reaches).map(|part| part.start)
         };
         let mut in_a_row = std::iter::successors(before(&offset), before);
-        let is_popular = self.0.len() >= MAX_PARTS || self.bytes() as u64 >= 2 * BLOCK_BYTES;
+        let bytes: u64 = self.0.iter().map(|(part, _)| part.end - part.start).sum();
+        let is_popular = self.0.len() >= MAX_PARTS || bytes >= 2 * BLOCK_BYTES;
         is_popular || in_a_row.nth(PARTS_IN_A_ROW - 1).is_some()
     }
+}
+
+/// `range` of a file, out of its `bytes` from `start` on.
+pub(crate) fn within(start: u64, bytes: &Bytes, range: &Range<u64>) -> Option<Bytes> {
+    let from = range.start.checked_sub(start)?;
+    Some(bytes.slice_ref(bytes.get(from as usize..(range.end - start) as usize)?))
 }
 
 /// The part to fetch for `range`. It is in the same block.

@@ -148,6 +148,11 @@ impl Store {
         (!is_out_of_reach).then_some((slot, is_finished))
     }
 
+    /// Whether the kernel's cache keeps what was read.
+    pub fn is_mount(&self) -> bool {
+        self.overflow.is_some()
+    }
+
     fn does_without_disk(&self) -> bool {
         spill::is_stalled() && self.need_of_disk() == Need::Optional
     }
@@ -198,8 +203,8 @@ impl Store {
     pub fn keep_passing(&mut self, key: Key, block: Block) {
         self.passing.push_back((key.clone(), Arc::downgrade(&block.progress)));
         self.keep(key, Held::Whole(block));
-        let is_mount = self.overflow.is_some();
-        let most_finished = if is_mount { u64::MAX } else { self.allowance.losable_blocks() / 2 };
+        let most_finished =
+            if self.is_mount() { u64::MAX } else { self.allowance.losable_blocks() / 2 };
         let Self { passing, blocks, claims, spill: Some(spill), .. } = self else { return };
         let mut recent = 0;
         for place in (0..passing.len()).rev() {
@@ -285,7 +290,7 @@ impl Held {
     fn weight(&self, key: &Key) -> usize {
         match self {
             Self::Whole(block) => block.bytes.len().max(MIN_WEIGHT),
-            Self::Parts(parts) => parts.bytes() + key.0.as_str().len() + size_of::<(Key, Held)>(),
+            Self::Parts(parts) => parts.weight() + key.0.as_str().len() + size_of::<(Key, Held)>(),
         }
     }
 }
