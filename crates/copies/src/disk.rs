@@ -19,7 +19,7 @@ pub(crate) async fn sync_all<T: Send + 'static, R: Send + 'static>(
     items: Vec<T>,
     sync: impl Fn(T) -> R + Clone + Send + 'static,
 ) -> Result<Vec<R>, Refusal> {
-    let threads = items.len().min(trial("T_THREADS", SYNCS_AT_ONCE));
+    let threads = items.len().min(SYNCS_AT_ONCE);
     let items = Arc::new(Mutex::new(items.into_iter()));
     let work = (0..threads).map(|_| {
         let (items, sync) = (items.clone(), sync.clone());
@@ -68,9 +68,4 @@ pub(crate) fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
             "`{path}` cannot be written: {error}; check the disk, then try again"
         )),
     }
-}
-
-pub(crate) fn trial(name: &'static str, default: usize) -> usize {
-    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, usize>> = std::sync::LazyLock::new(|| std::env::vars().filter(|it| it.0.starts_with("T_")).map(|(k, v)| (k, v.parse().unwrap())).collect());
-    ALL.get(name).copied().unwrap_or(default)
 }

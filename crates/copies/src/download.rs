@@ -149,7 +149,7 @@ async fn fetch(
             let (destination, held) = (destination.clone(), held.clone());
             blocking(move || Ok(prepare(&destination, batch, &held)))
         })
-        .buffered(super::disk::trial("T_AHEAD", BATCHES_AHEAD));
+        .buffered(BATCHES_AHEAD);
     let hand_out = async {
         let mut busy = Vec::new();
         while let Some(batch) = prepared.try_next().await? {

@@ -180,7 +180,6 @@ impl Partial {
     /// Writes a verified block.
     pub fn store(&self, index: u64, bytes: &[u8]) -> Result<Written, Refusal> {
         self.write(index, bytes).map_err(|error| self.refusal(error))?;
-        if super::disk::trial("T_EARLY", 0) == 1 { durable::start_writing(&self.data, 0, 0); }
         let count = self.written.fetch_add(1, Ordering::AcqRel) + 1;
         Ok(Written { count, completes: count == self.missing })
     }
@@ -208,17 +207,15 @@ impl Partial {
 
     /// Checks, syncs and marks the complete file. Only then may it be named, or a crash could leave the
     /// name on blocks that never reached the disk.
-    pub fn date(&self) { set_attributes(&self.data, self.entry.attributes).unwrap() }
-    pub fn syncfs(&self) { rustix::fs::syncfs(&self.data).unwrap() }
-    pub fn seal(self: Arc<Self>, is_synced: bool) -> Result<Sealed, Refusal> {
+    pub fn seal(self: Arc<Self>) -> Result<Sealed, Refusal> {
         // The list is only the word of whoever could write here, so the file's own hash decides.
         if self.resumed && self.list.is_some() && !self.is_whole()? {
             self.remove("blocks");
             let altered = format!("the partial copy of `{}` was altered; try again", self.path);
             return Err(Refusal::LocalFault(altered));
         }
-        if !is_synced { self.date(); }
-        if self.entry.size > 0 && !is_synced {
+        set_attributes(&self.data, self.entry.attributes).map_err(|error| self.refusal(error))?;
+        if self.entry.size > 0 {
             self.sync(usize::MAX)?;
         }
         let mark = self.destination.mark(&self.path, self.entry, &self.data)?;

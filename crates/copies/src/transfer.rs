@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::Progress;
 use super::destination::Destination;
-use super::disk::{blocking, interrupted, out_of_descriptors, sync_all, trial};
+use super::disk::{blocking, interrupted, out_of_descriptors, sync_all};
 use super::partial::{Partial, Written};
 use crate::{BLOCK_BYTES, Remote};
 
@@ -193,7 +193,7 @@ impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
         }
         let depth = self.version.depth();
         let depth = Depth { reads: depth.reads.min(self.most_in_flight), ..depth };
-        while (!self.window.has_room(depth) || self.unnamed >= trial("T_UNNAMED", MAX_UNNAMED))
+        while (!self.window.has_room(depth) || self.unnamed >= MAX_UNNAMED)
             && let Some(joined) = self.tasks.join_next().await
         {
             self.settle(joined);
@@ -212,8 +212,8 @@ impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
     }
 
     fn start_next_group(&mut self) {
-        if (self.groups == 0 && !self.next_group.is_empty()) || (self.groups < trial("T_GROUPS", 1) && self.next_group.len() >= trial("T_GROUP", MAX_GROUP)) {
-            let size = self.next_group.len().min(trial("T_GROUP", MAX_GROUP));
+        if self.groups == 0 && !self.next_group.is_empty() {
+            let size = self.next_group.len().min(MAX_GROUP);
             let group = self.next_group.drain(..size).collect();
             self.start_group(group);
         }
@@ -282,14 +282,7 @@ impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
 async fn seal_and_name(to: Destination, group: Vec<Complete>) -> Vec<Result<Option<()>, Refusal>> {
     let count = group.len();
     let named = async {
-        let sealed = match trial("T_SYNC", 0) {
-            0 => sync_all(group, |(file, _room)| file.seal(false)).await?,
-            mode => blocking(move || {
-                group.iter().for_each(|it| it.0.date());
-                if mode == 1 { group[0].0.syncfs(); }
-                Ok(group.into_iter().map(|it| it.0.seal(true)).collect())
-            }).await?,
-        };
+        let sealed = sync_all(group, |(file, _room)| file.seal()).await?;
         blocking(move || {
             to.save_marks()?;
             Ok(sealed.into_iter().map(|file| to.excuse(file?.name())).collect())
@@ -307,6 +300,5 @@ async fn store(
 ) -> Result<Stored, Refusal> {
     let block = version.block(file.source(), file.entry, index * BLOCK_BYTES).await?;
     let room = disk.acquire_many_owned(block.len() as u32).await.expect("it is never closed");
-    if trial("T_INLINE", 0) == 1 { return Ok(Stored { written: file.store(index, &block)?, file, room }); }
     blocking(move || Ok(Stored { written: file.store(index, &block)?, file, room })).await
 }

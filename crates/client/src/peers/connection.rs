@@ -129,8 +129,7 @@ impl Task {
                 () = &mut work, if !flushing && direct.is_none() => {
                     work.set(signal.notified());
                     // Readers that are ready to run add their requests to the same write.
-                    static Y: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("T_NOYIELD").is_some());
-                    if !*Y { tokio::task::yield_now().await; }
+                    tokio::task::yield_now().await;
                     self.send(writer)?
                 }
                 found = &mut shortcut => {
@@ -256,36 +255,6 @@ impl Task {
     }
 
     fn deliver(&self, (settled, result, fetched, waits): Answer) {
-        {
-            use std::sync::atomic::AtomicU64;
-            static S: [AtomicU64; 12] = [const { AtomicU64::new(0) }; 12];
-            let len = result.as_ref().map_or(0, Bytes::len) as u64;
-            let sent = Instant::from_std(settled.sent_at);
-            let length = if let countdown_model::read::Operation::Read { length, .. } =
-                settled.payload.request.operation
-            {
-                length
-            } else {
-                0
-            };
-            let v = [
-                1,
-                (sent - settled.payload.made_at).as_micros() as u64,
-                sent.elapsed().as_micros() as u64,
-                waits.units.into(),
-                waits.turn.into(),
-                waits.disk.into(),
-                len,
-                if length == 1 << 20 { len } else { 0 },
-            ];
-            S.iter().zip(v).for_each(|(s, v)| _ = s.fetch_add(v, Relaxed));
-            if S[0].load(Relaxed) == 18000 && std::env::var_os("T_STAT").is_some() {
-                eprintln!(
-                    "queue/flight/units/turn/disk/bytes/whole {:?}",
-                    Vec::from_iter(S[1..8].iter().map(|it| it.load(Relaxed) / 18000))
-                );
-            }
-        }
         if let Some(observer) = &self.driver.observer {
             let Request { cap, operation, tag, .. } = &settled.payload.request;
             observer(&Exchange {
