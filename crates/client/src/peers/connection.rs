@@ -129,7 +129,9 @@ impl Task {
                 () = &mut work, if !flushing && direct.is_none() => {
                     work.set(signal.notified());
                     // Readers that are ready to run add their requests to the same write.
-                    tokio::task::yield_now().await;
+                    if !self.driver.is_awaited.load(Relaxed) {
+                        tokio::task::yield_now().await;
+                    }
                     self.send(writer)?
                 }
                 found = &mut shortcut => {

@@ -1,6 +1,7 @@
 //! The scheduler behind its lock. Whoever calls it also carries out what it asks for.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
@@ -9,7 +10,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::Operation;
 use countdown_model::{CapId, DeviceId, Refusal};
 use countdown_scheduler::timing::TICK;
-use countdown_scheduler::{ConnectionId, Event, Output, PeerId, ReadId, Wanted};
+use countdown_scheduler::{ConnectionId, Event, Manner, Output, PeerId, ReadId, Wanted};
 use countdown_wire::Network;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -28,6 +29,9 @@ pub struct Driver {
     pub observer: Option<Observer>,
     /// When a dial last failed because this machine had no descriptor for it.
     pub starved_at: Mutex<Option<Instant>>,
+    /// The latest read is a short one, for which a program's thread is blocked. It leaves at once: to
+    /// wait for the runtime's other tasks costs a mount a sixth of its rate. See `journal/tools-beside-their-floor.md`.
+    pub is_awaited: AtomicBool,
     spawn: Spawn,
     state: Mutex<State>,
 }
@@ -74,9 +78,9 @@ pub enum Mail {
 impl Driver {
     pub fn new(network: Arc<dyn Network>, options: &Options, spawn: Spawn) -> Self {
         let scheduler = Scheduler::new(options.connections, options.homes);
-        let (endpoints, signals, starved_at) = Default::default();
+        let (endpoints, signals, starved_at, is_awaited) = Default::default();
         let state = Mutex::new(State { scheduler, endpoints, signals, ticker: None });
-        Self { network, observer: options.observer.clone(), starved_at, spawn, state }
+        Self { network, observer: options.observer.clone(), starved_at, is_awaited, spawn, state }
     }
 
     pub fn add_peer(&self, endpoint: &Endpoint) -> PeerId {
@@ -90,6 +94,7 @@ impl Driver {
     }
 
     pub fn submit(self: &Arc<Self>, wanted: Wanted, call: Arc<Call>) -> ReadId {
+        self.is_awaited.store(wanted.manner == Manner::Patient && !wanted.is_long, Relaxed);
         self.with_state(|state, now| {
             // A ticker also ends with its runtime.
             if state.ticker.as_ref().is_none_or(JoinHandle::is_finished) {
