@@ -6,12 +6,14 @@
 //! grantor, waits behind all of them, and a network is often faster than a disk.
 //!
 //! Small files are finished in groups: all are synced at once, and then one thread names them.
-//! Threads that each sync and name a file spend most of their time waiting for its folder.
+//! Threads that each sync and name a file spend most of their time waiting for its folder. A user's
+//! copy has a few groups under way, so that the disk is busy while one is named.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
+use countdown_host::room::descriptors;
 use countdown_model::{Outcome, Refusal, SharePath};
 use countdown_scheduler::{Depth, InFlight};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -24,10 +26,11 @@ use super::disk::{blocking, interrupted, out_of_descriptors, sync_all};
 use super::partial::{Partial, Written};
 use crate::{BLOCK_BYTES, Remote};
 
-/// Complete files that may be waiting for the disk. Each holds up to three descriptors.
-const MAX_UNNAMED: usize = 128;
-/// Half of those, so that the next group gathers while one is finished.
-const MAX_GROUP: usize = MAX_UNNAMED / 2;
+const MAX_GROUP: usize = 64;
+/// With these, 100,000 files take as long as `rsync` and `sync`. See `journal/tools-beside-their-floor.md`.
+const MAX_GROUPS: u64 = 4;
+/// A file holds up to three, and as many files gather as are being finished. Most are left for others.
+const DESCRIPTORS_FOR_A_GROUP: u64 = 16 * MAX_GROUP as u64;
 /// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
 pub(super) const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
@@ -40,11 +43,13 @@ pub(super) struct Transfer<V, R> {
     /// Tells the scheduler what it may spend beyond the download's own units.
     _spare_units: JoinSet<()>,
     tasks: JoinSet<Event>,
+    /// Complete files that are waiting for the disk.
     unnamed: usize,
     /// Small files that wait for the group before theirs.
     next_group: Vec<Complete>,
     /// Groups that are being finished.
     groups: usize,
+    most_groups: usize,
     /// A permit for each byte that may yet be written before a sync ends.
     disk: Arc<Semaphore>,
     progress: Progress,
@@ -92,7 +97,10 @@ impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
             spare_units.spawn(version.clone().offer_spare_units(blocks));
         }
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSYNCED_BYTES)));
+        // A mirror's disk may be a grantor's too, whose syncs would queue behind these.
+        let most_groups = if destination.guard.is_some() { MAX_GROUPS } else { 1 };
         Self {
+            most_groups: (descriptors() / DESCRIPTORS_FOR_A_GROUP).clamp(1, most_groups) as usize,
             destination,
             version,
             window: InFlight::default(),
@@ -193,7 +201,7 @@ impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
         }
         let depth = self.version.depth();
         let depth = Depth { reads: depth.reads.min(self.most_in_flight), ..depth };
-        while (!self.window.has_room(depth) || self.unnamed >= MAX_UNNAMED)
+        while (!self.window.has_room(depth) || self.unnamed >= 2 * MAX_GROUP * self.most_groups)
             && let Some(joined) = self.tasks.join_next().await
         {
             self.settle(joined);
@@ -212,7 +220,8 @@ impl<V: Remote, R: FnMut(&Progress)> Transfer<V, R> {
     }
 
     fn start_next_group(&mut self) {
-        if self.groups == 0 && !self.next_group.is_empty() {
+        let is_full = self.next_group.len() >= MAX_GROUP && self.groups < self.most_groups;
+        if is_full || (self.groups == 0 && !self.next_group.is_empty()) {
             let size = self.next_group.len().min(MAX_GROUP);
             let group = self.next_group.drain(..size).collect();
             self.start_group(group);
