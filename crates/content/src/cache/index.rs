@@ -48,6 +48,11 @@ impl Index {
         self.state.lock().records.get(key).cloned()
     }
 
+    /// How many records it holds.
+    pub fn len(&self) -> usize {
+        self.state.lock().records.len()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.state.lock().bytes.values().sum()
     }

@@ -1,6 +1,7 @@
 //! What a mirror keeps of the replies that it has fetched: pieces of files, the proofs of their
 //! entries, and pages of listings. All of it is disposable, and is checked before it is sent.
 
+mod checked;
 mod index;
 mod piece;
 mod record;
@@ -15,6 +16,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
+use checked::{Checked, Name, within_memory};
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
 use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
@@ -22,8 +24,6 @@ use index::Index;
 use parking_lot::Mutex;
 pub use piece::PIECE_BYTES;
 use piece::{Piece, pieces_touched, split_entry, verify_pieces, write_from_pieces};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use record::{Key, Kind, Place, Record};
 use segments::Segments;
 pub use unpaid::Unpaid;
@@ -35,12 +35,6 @@ use crate::{BadProof, FileEntry, Listing, Unserved, Wait, verify_page};
 
 /// The most that waits in memory for the disk.
 const MAX_UNWRITTEN: u64 = 256 << 20;
-/// About 256 MiB of hashes, for 10 GiB of pieces. Any other piece is hashed again when it is read.
-const CHECKED_PIECES: usize = 160 << 10;
-const CHECKED_ENTRIES: usize = 256 << 10;
-/// The proofs of about 30,000 entries. Any other is read and checked again when a holder asks for it.
-const CHECKED_PROOF_BYTES: u64 = 32 << 20;
-const USUAL_PROOF_BYTES: u64 = 1 << 10;
 /// How long a disk that has refused a write is left alone.
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
@@ -50,21 +44,7 @@ pub struct PieceCache {
     max_bytes: u64,
     disk: Option<Arc<Mutex<Segments>>>,
     writer: Mutex<Option<JoinHandle<()>>>,
-    entries: Cache<Name, (FileEntry, Arc<Record>)>,
-    proofs: Cache<Name, Bytes, ByBytes>,
-    pieces: Cache<Key, Arc<(Piece, Arc<Record>)>>,
-}
-
-/// A path in a version.
-type Name = (ShareId, Hash, SharePath);
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<Name, Bytes> for ByBytes {
-    fn weight(&self, (.., path): &Name, proof: &Bytes) -> u64 {
-        (size_of::<(Name, Bytes)>() + path.as_str().len() + proof.len()) as u64
-    }
+    checked: Arc<Checked>,
 }
 
 /// A reply from another peer that has been verified, for [`PieceCache::keep`].
@@ -118,19 +98,20 @@ impl PieceCache {
     /// free without it. What an earlier run left there is found in the background. Without a working
     /// disk it holds a little in memory.
     pub fn open(folder: PathBuf, max_bytes: Option<u64>) -> std::io::Result<Self> {
-        let mut cache = Self::in_memory(MAX_UNWRITTEN);
+        let mut cache = Self::in_memory(within_memory(MAX_UNWRITTEN));
         let max_bytes =
             max_bytes.map_or_else(|| segments::room_for(&folder).map(|it| it / 4), Ok)?;
         let segments = Arc::new(Mutex::new(Segments::new(folder, max_bytes)));
         let (index, theirs, (tell, locked)) =
             (cache.index.clone(), segments.clone(), std::sync::mpsc::channel());
+        let checked = cache.checked.clone();
         let writer = std::thread::Builder::new().name("cache".into()).spawn(move || {
             {
                 let mut segments = theirs.lock();
                 tell.send(()).ok();
                 segments.load(&index);
             }
-            write_all(&index, &theirs);
+            write_all(&index, &checked, &theirs);
         })?;
         // Otherwise `retain` could pass over the files that have yet to be found.
         locked.recv().ok();
@@ -158,13 +139,7 @@ impl PieceCache {
             max_bytes,
             disk: None,
             writer: Mutex::default(),
-            entries: Cache::new(CHECKED_ENTRIES),
-            proofs: Cache::with_weighter(
-                (CHECKED_PROOF_BYTES / USUAL_PROOF_BYTES) as usize,
-                CHECKED_PROOF_BYTES,
-                ByBytes,
-            ),
-            pieces: Cache::new(CHECKED_PIECES),
+            checked: Arc::new(Checked::new()),
         }
     }
 
@@ -224,12 +199,12 @@ impl PieceCache {
             let record = add(key, bytes);
             // One from an earlier run may have any length.
             if record.length as usize == length {
-                self.pieces.insert(key, Arc::new((piece, record)));
+                self.checked.pieces.insert(key, Arc::new((piece, record)));
             }
         }
         if let Some(proof) = proof {
             let record = add(Key::of_entry(share, root, &path), proof);
-            self.entries.insert((share, root, path), (file, record));
+            self.checked.entries.insert((share, root, path), (file, record));
         }
         held
     }
@@ -253,7 +228,7 @@ impl PieceCache {
 
     /// The entry of the file at `path`, if it has been verified and its proof is held.
     pub fn entry(&self, (share, root): (ShareId, Hash), path: &SharePath) -> Option<FileEntry> {
-        let known = self.entries.get(&(share, root, path.clone()));
+        let known = self.checked.entries.get(&(share, root, path.clone()));
         known.filter(|(_, record)| !record.is_gone()).map(|(file, _)| file)
     }
 
@@ -322,6 +297,7 @@ impl PieceCache {
             Kind::Entry | Kind::Page => names.contains(key),
         };
         records.iter().filter(|it| !keep(&it.key)).for_each(|it| self.index.forget(it));
+        self.checked.thin_out(&self.index);
         segments.iter_mut().try_for_each(|segments| segments.erase_unless(keep, &self.index))
     }
 
@@ -362,8 +338,8 @@ impl PieceCache {
         out: Option<&mut Vec<u8>>,
         wait: Wait,
     ) -> Result<FileEntry, Unserved> {
-        let known = self.entries.get(&name).filter(|(_, record)| !record.is_gone());
-        let proof = if out.is_some() { self.proofs.get(&name) } else { Some(Bytes::new()) };
+        let known = self.checked.entries.get(&name).filter(|(_, record)| !record.is_gone());
+        let proof = if out.is_some() { self.checked.proofs.get(&name) } else { Some(Bytes::new()) };
         let (file, proof) = match known.zip(proof) {
             Some(((file, record), proof)) => {
                 record.mark_used();
@@ -374,8 +350,8 @@ impl PieceCache {
                 let check = |body| split_entry(root, path, unlabelled(body)?.1);
                 let ((file, proof, _), record) =
                     self.checked(&Key::of_entry(share, root, path), wait, check)?;
-                self.proofs.insert(name.clone(), proof.clone());
-                self.entries.insert(name, (file, record));
+                self.checked.proofs.insert(name.clone(), proof.clone());
+                self.checked.entries.insert(name, (file, record));
                 (file, proof)
             }
         };
@@ -417,13 +393,13 @@ impl PieceCache {
         wait: Wait,
     ) -> Result<Arc<(Piece, Arc<Record>)>, Unserved> {
         let key = Key::of_piece(share, file, number);
-        if let Some(held) = self.pieces.get(&key).filter(|held| !held.1.is_gone()) {
+        if let Some(held) = self.checked.pieces.get(&key).filter(|held| !held.1.is_gone()) {
             held.1.mark_used();
             return Ok(held);
         }
         let check = |body: Bytes| Ok(verify_pieces(file, number..number + 1, &body)?.remove(0).0);
         let held = Arc::new(self.checked(&key, wait, check)?);
-        self.pieces.insert(key, held.clone());
+        self.checked.pieces.insert(key, held.clone());
         Ok(held)
     }
 
@@ -459,7 +435,7 @@ impl Drop for PieceCache {
     }
 }
 
-fn write_all(index: &Index, segments: &Mutex<Segments>) {
+fn write_all(index: &Index, checked: &Checked, segments: &Mutex<Segments>) {
     let mut is_failing = false;
     while let Some(records) = index.next_unwritten() {
         let written = segments.lock().write(&records, index);
@@ -474,6 +450,7 @@ fn write_all(index: &Index, segments: &Mutex<Segments>) {
             }
         }
         is_failing = written.is_err();
+        checked.thin_out(index);
     }
 }
 
@@ -489,4 +466,23 @@ fn unlabelled(record: Bytes) -> Result<(Bytes, Bytes), BadProof> {
     let length = reader.u32()?;
     let path = reader.take(length as usize)?;
     Ok((record.slice_ref(path), record.slice_ref(reader.0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_checked_is_forgotten_with_its_records() {
+        let cache = PieceCache::in_memory(u64::MAX);
+        let (file, path) = (FileEntry::of(b""), "f".parse::<SharePath>().unwrap());
+        for version in 0..=200 {
+            let (root, entry) = (Hash([version; 32]), Some((file, Some(labelled(&path, b"")))));
+            let (path, pieces) = (path.clone(), Vec::new());
+            cache.keep(Arrived { share: 1, root, path, entry, pieces, page: None });
+            cache.retain(|_, other, _| other == root).unwrap();
+            assert!(cache.entry((1, root), &"f".parse().unwrap()).is_some());
+            assert!(cache.checked.entries.len() <= 2);
+        }
+    }
 }
