@@ -33,4 +33,3 @@ At first all of the upper folder was. So a lock, a `__pycache__` or a SQLite que
 - An input that the job opens for writing is copied up whole. If it was changed, its delivery is refused like any other file of someone else's.
 - A log that a job leaves outside its write capability fails the delivery, as nothing tells it from a result.
 - A user other than root gets a user namespace, where other users' files show as `nobody`'s and `sudo` does not work.
-- Blender itself was not run.

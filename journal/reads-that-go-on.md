@@ -79,4 +79,4 @@ Python polled before each call of its socket, and each call hands the interprete
 | `get` of 100,000 small files | 17.5 s, where rsync and `sync` took 6.2, in one run each. `fdatasync` is 19% of its processor time, and waking the 64 threads that call it up to 14% | It syncs each file before it names it, and rsync syncs once. One `syncfs` for a group would wait for every other writer on that disk. It was not tried |
 | `find -ls` of those | 1.9 s on idle cores, and 0.6 s on the disk. Nothing was changed for it | A fifth of the mount's time is BLAKE3 of short inputs, such as proofs of rows, inode numbers and records of dates |
 
-The library's cost at a low rate, and a mirror's hit and miss, were not worked on.
+[A later entry](tools-beside-their-floor.md) follows these rows on idle cores.
