@@ -82,6 +82,20 @@ Three runs each on the busy machine, with an empty cache, under `--passes`. `run
 
 An earlier set, at a higher load, had ffmpeg at 1.8 and 3.2, and oiiotool at 1.2 and 1.8.
 
+## Memory under churn
+
+Each version adds a shot of 200 small files, which a following mount reads once, and drops the oldest of ten. Figures are private MiB, in single runs. The later ones are of a debug build.
+
+| After about 240 versions | Full mirror | On-demand mirror of 16 MiB | Mount |
+|---|---|---|---|
+| Before | 341 | 126 | 67 |
+| Hashes go with their pieces | 295 | 57 | 72 |
+| And `MALLOC_ARENA_MAX=4` | 76 | 34 | 69 |
+
+heaptrack put 70 of each mirror's 85 to 104 live MB in the hashes and records of pieces that had long been deleted. They stayed until 160,000 later ones had come. They now go once most are dead, and their bounds follow a container's limit. The on-demand mirror then had 57 MiB after 445 versions too.
+
+**The full mirror has 38 MB live, and the rest is free memory in glibc's heaps**, one for each of its 135 threads. Fewer heaps were not made the default, as threads that serve reads would share them, and that was not timed. **The mount still grows by 1.1 KiB for each file that it has shown.** By the code that is its inodes, which last until the kernel forgets them, its records of dates and of earlier listings, which have bounds, and the names that `unmount --check` needs, which have none.
+
 ## Idle mounts still poll
 
 An idle mount asks a grantor for its status once a second. Grantors could push a revocation, but silence must still be told from a cut within about a second, which takes a message as often. The mount cannot wait for its next call either, as the kernel serves cached pages without one. Nothing was changed.
