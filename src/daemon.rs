@@ -109,7 +109,21 @@ pub fn is_loopback(address: &str) -> bool {
 pub fn address(text: &str) -> Result<String, &'static str> {
     let is_host = |host: &str| !host.is_empty() && !host.contains([' ', '@']);
     match text.rsplit_once(':') {
+        Some((host, _)) if host.contains('%') && text.parse::<SocketAddr>().is_err() => {
+            Err("after `%`, an IPv6 address takes its interface's number; `ip link` shows that")
+        }
         Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err("type HOST:PORT, such as 10.0.0.5:7400"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_local_address_is_never_taken_for_a_host_name() {
+        assert!(address("[fe80::1%lan0]:7401").unwrap_err().contains("interface's number"));
+        assert!(address("[fe80::1%2]:7401").is_ok());
     }
 }
