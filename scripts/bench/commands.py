@@ -305,7 +305,7 @@ def copiers(bench: Bench) -> None:
 
 
 def disk(bench):
-    """What downloads and a mirror's copy do to the syncs of a grantor on the same disk."""
+    """What downloads, a mirror's copy and a prune do to the syncs of a grantor on the same disk."""
     reel = bench.input("reel")
     bench.share(reel)
     with bench.syncs_beside("idle"):
@@ -321,6 +321,21 @@ def disk(bench):
     bench.run("peer-1", "mirror", "export", "reel", "exported", "--path", "frames")
     run("diff", "-r", "-x", ".countdown", reel / "frames", "exported/frames")
     free_space("exported")
+    run("cp", "-al", bench.input("rushes"), "rushes")
+    bench.share(Path("rushes"))
+    with bench.syncs_beside("4 GiB: mirror add"):
+        bench.run("admin", "mirror", "add", "rushes", "--to", "peer-1")
+    for file in list(Path("rushes").glob("*/*.exr")):
+        file.unlink()
+        file.write_bytes(os.urandom(100))
+    bench.run("admin", "share", "rushes", "--name", "rushes", "--wait")
+    with bench.syncs_beside("4 GiB: prune"):
+        bench.run("admin", "prune", "rushes", "--keep", "1")
+        large = ["find", "homes/peer-1/mirrors/rushes", "-size", "+100M"]
+        wait_for("the prune", lambda: not subprocess.run(large, capture_output=True).stdout)
+        # The disk hears of freed blocks only at the file system's next commit.
+        run("sync", "-f", ".")
+        time.sleep(1)
 
 
 def tools(bench):
