@@ -32,7 +32,9 @@ The bytes that are written and not synced are bounded. The bound starts at 256 K
 The wrong guess was that a download's 8 MiB would do. Twelve copies queue 96 MiB, and a sync is several trips through that queue.
 The copy alone is 1.3 times the limit with the fixed bound, and 1.7 with the moving one. Those two were timed on different hosts, so the price is not known exactly. On a hard disk it should be higher, and was not measured.
 
-## What stands in the way
+## What stood in the way
+
+[Rests between syncs](copies-beside-reads.md) have since mended this.
 
 The aim was twice a plain server's p99 during a copy. **It is missed: 58 to 72 ms in the two good runs, against about 4 once the copy is over.** Nearly all of that is the stage `units`: reads that wait for a commit, whose sync takes 35 to 45 ms.
 Each mirror still keeps one piece of up to 1 MiB outstanding, so the queue cannot shrink further. The next things to try are a pause after a slow sync, and fewer reads that wait for the log.

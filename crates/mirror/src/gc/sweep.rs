@@ -238,7 +238,7 @@ impl Wants {
 /// So a prune has it commit them in parts, and leaves the disk as long again to others.
 fn give_back_blocks(folder: &Path) {
     let began = Instant::now();
-    // The prune needs no sync: one that a power cut undoes is done again.
+    // Nothing rests on this sync, so its failure does not stop the prune.
     if deep::open(folder).and_then(|it| durable::sync_folder(&it)).is_ok() {
         std::thread::sleep(began.elapsed());
     }
