@@ -31,6 +31,7 @@
 mod disk;
 mod entries;
 mod file_disk;
+mod flushing;
 mod format;
 mod previews;
 mod recovery;

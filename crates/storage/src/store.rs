@@ -1,10 +1,6 @@
-//! The store: what callers see at once, and the queue of what is not yet durable.
+//! The store, as its callers see it.
 
-mod flushing;
-
-use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,13 +9,12 @@ use parking_lot::Mutex;
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::disk::{closed, on_lane};
-use crate::entries::{Entries, Location};
+use crate::entries::Location;
+use crate::flushing::{Shared, State, copy};
 use crate::format::Record;
-use crate::previews::Previews;
 use crate::recovery::{Recovered, recover};
 use crate::snapshot::Sink;
-use crate::witness::Witness;
-use crate::writer::{Change, Writer};
+use crate::writer::Change;
 use crate::{Condition, Disk, Incoming, Lane, Register, Snapshot, WitnessPlace};
 
 /// [`Store::room`] waits while more than this many bytes are queued.
@@ -35,43 +30,6 @@ const MAX_QUEUED: usize = 16 << 20;
 /// opened again.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
-
-struct Shared {
-    disk: Arc<dyn Disk>,
-    state: Mutex<State>,
-    /// Locked only on the log's lane.
-    writer: Mutex<Writer>,
-    witness: Arc<Witness>,
-    /// Held while calls are acknowledged, which keeps them and the witness in order.
-    acknowledging: Mutex<()>,
-    write_failure: SetOnce<io::Error>,
-}
-
-type Flushed = Box<dyn FnOnce(io::Result<()>) + Send>;
-
-#[derive(Default)]
-struct State {
-    entries: Entries,
-    registers: BTreeMap<Register, Vec<u8>>,
-    snapshot: Option<Snapshot>,
-    queue: Queue,
-    /// The calls that are not acknowledged, and how many were before them.
-    waiting: VecDeque<Flushed>,
-    acknowledged: u64,
-    previews: Option<Previews>,
-    /// Whether a job that will take the queue is waiting on the log's lane.
-    scheduled: bool,
-    failure: Option<io::Error>,
-}
-
-#[derive(Default)]
-struct Queue {
-    changes: Vec<Change>,
-    bytes: usize,
-    /// Some call waits for the log itself, so no preview may stand in for it.
-    is_for_log: bool,
-    hints: BTreeMap<Register, Vec<u8>>,
-}
 
 impl Store {
     /// Reads the disk back, cutting off a torn last write.
@@ -105,6 +63,12 @@ impl Store {
         self.set_witnessing(false).await
     }
 
+    /// Lets entries be acknowledged from files that release 0.7 does not read. Call it only once no
+    /// such program can open this folder again.
+    pub fn allow_previews(&self) {
+        self.0.allow_previews();
+    }
+
     /// Where this store keeps its witness.
     pub fn witness_place(&self) -> WitnessPlace {
         self.0.disk.witness_place()
@@ -133,7 +97,7 @@ impl Store {
         entries: impl IntoIterator<Item = (u64, Bytes)>,
         flushed: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
-        self.submit(Box::new(flushed), |state| {
+        self.0.submit(Box::new(flushed), |state| {
             for (index, bytes) in entries {
                 let serial = state.entries.push(index, bytes.clone())?;
                 state.queue.bytes += bytes.len();
@@ -151,7 +115,7 @@ impl Store {
 
     /// Removes the entries at `from` and after. Durable with the next acknowledged change.
     pub fn truncate(&self, from: u64) {
-        self.submit(Box::new(drop), |state| {
+        self.0.submit(Box::new(drop), |state| {
             state.entries.truncate(from);
             state.queue.push(Record::Truncate { from });
             Ok(())
@@ -161,7 +125,7 @@ impl Store {
     /// Removes the entries up to and including `through`, which may be past the last, and sets
     /// [`Register::Purged`] to `mark` in the same step. Durable with the next acknowledged change.
     pub fn purge(&self, through: u64, mark: Vec<u8>) {
-        self.submit(Box::new(drop), |state| {
+        self.0.submit(Box::new(drop), |state| {
             state.entries.purge(through);
             state.queue.push(Record::Purge { through });
             state.set(Register::Purged, mark);
@@ -253,7 +217,7 @@ impl Store {
 
     /// Fails with the error that stopped the store, if one has.
     pub fn check(&self) -> io::Result<()> {
-        self.0.state.lock().failure.as_ref().map_or(Ok(()), |error| Err(copy(error)))
+        self.0.check()
     }
 
     /// Returns once a write has failed, whoever asked for it. The store must then be opened again.
@@ -287,53 +251,11 @@ impl Store {
 
     async fn durably(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
-        self.submit(Box::new(move |result| drop(sender.send(result))), |state| {
+        self.0.submit(Box::new(move |result| drop(sender.send(result))), |state| {
             change(state);
             state.queue.is_for_log = true;
             Ok(())
         });
         receiver.await.map_err(|_| closed())?
     }
-
-    fn submit(&self, flushed: Flushed, change: impl FnOnce(&mut State) -> io::Result<()>) {
-        let mut state = self.0.state.lock();
-        if state.failure.is_none() {
-            state.failure = change(&mut state).err();
-        }
-        if let Some(error) = state.failure.as_ref().map(copy) {
-            drop(state);
-            return flushed(Err(error));
-        }
-        state.waiting.push_back(flushed);
-        let is_scheduled = mem::replace(&mut state.scheduled, true);
-        drop(state);
-        if !is_scheduled {
-            self.on(Lane::Log, Self::write_queue);
-        }
-        self.offer_preview();
-    }
-}
-
-impl State {
-    fn set(&mut self, register: Register, value: Vec<u8>) {
-        self.registers.insert(register, value.clone());
-        self.queue.hints.remove(&register);
-        self.queue.push(Record::Set(register, value));
-    }
-}
-
-impl Queue {
-    fn push(&mut self, record: Record) {
-        self.changes.push(Change::Other(record));
-    }
-
-    fn take_hints(&mut self) {
-        for (register, value) in mem::take(&mut self.hints) {
-            self.push(Record::Set(register, value));
-        }
-    }
-}
-
-fn copy(error: &io::Error) -> io::Error {
-    io::Error::new(error.kind(), error.to_string())
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::limits::WINDOW;
 
+use super::credit::{Falls, Reader};
 use super::{Finding, Run, WholeLeaf};
 use crate::plan::CapIndex;
 use crate::summary::{BeforeCrash, Count, DarkReads, Miss, Wait};
@@ -67,7 +68,17 @@ impl Run<'_> {
             }
         }
         self.excuse_forfeits();
-        for (cap, lost) in self.credit_at_risk() {
+        let readers = Vec::from_iter(self.leaves.iter().map(|leaf| {
+            let planned_at = self.plan.caps[leaf.planned as usize].job.map_or(0, |job| job.at);
+            let issued = leaf.extra.map_or(planned_at, |made| made.sent);
+            Reader {
+                planned: leaf.planned,
+                issued,
+                parts: leaf.parts.iter().map(|it| it.1).collect(),
+            }
+        }));
+        let falls = Falls { plan: self.plan, world: &self.world, offices: &self.totals.offices };
+        for (cap, lost) in falls.credit_at_risk(&readers) {
             self.accounts.entry(cap).and_modify(|account| account.excused += lost);
         }
         // A refusal as exhausted was a miss, as far as units that nothing explains were left.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Run, WholeLeaf};
 use crate::plan::{CapIndex, DeviceIndex, Node};
-use crate::world::Span;
-use crate::{Micros, SECOND};
+use crate::record::Office;
+use crate::summary::Leaf;
+use crate::world::{Span, World};
+use crate::{Micros, Plan, SECOND};
 
 /// The manual's bounds: on a leaf's credit, and on how long that outlasts its issue or last read.
 const CREDIT: u64 = 48;
@@ -15,20 +16,35 @@ const SILENCE: Micros = 2 * SECOND;
 /// The lab hears of a new term within this time of the last leader's fall, and so does a sound peer.
 const ELECTION: Micros = SECOND;
 
-impl Run<'_> {
+/// A run's faults, and the terms that its grantors were seen in.
+pub(super) struct Falls<'a> {
+    pub plan: &'a Plan,
+    pub world: &'a World<'a>,
+    pub offices: &'a [Office],
+}
+
+/// What every machine saw under one capability.
+pub(super) struct Reader<'a> {
+    /// Itself if it is in the plan, else its parent.
+    pub planned: CapIndex,
+    pub issued: Micros,
+    pub parts: Vec<&'a Leaf>,
+}
+
+impl Falls<'_> {
     /// The most that each account can have lost in this way. No fall costs over half of a count.
-    pub(super) fn credit_at_risk(&self) -> Vec<(CapIndex, u64)> {
+    pub(super) fn credit_at_risk(&self, leaves: &[Reader]) -> Vec<(CapIndex, u64)> {
         let mut terms = BTreeMap::<u64, Micros>::new();
-        for office in &self.totals.offices {
+        for office in self.offices {
             terms.entry(office.term).and_modify(|at| *at = office.at.min(*at)).or_insert(office.at);
         }
         let mut risks = Vec::new();
         for elected in terms.into_values().skip(1) {
             let (crashes, mut sums) = (self.crashes_with(elected), BTreeMap::new());
-            for leaf in &self.leaves {
+            for leaf in leaves {
                 // A crash that the leaf met is excused with its whole window.
-                let parts = || leaf.parts.iter().map(|(_, own)| own);
-                let has_met = |crash| parts().any(|own| own.before_crashes.contains_key(crash));
+                let has_met =
+                    |crash| leaf.parts.iter().any(|own| own.before_crashes.contains_key(crash));
                 if !crashes.keys().any(has_met)
                     && crashes.values().any(|fall| self.may_have_credit(leaf, *fall))
                 {
@@ -78,12 +94,11 @@ impl Run<'_> {
         })
     }
 
-    fn may_have_credit(&self, leaf: &WholeLeaf, fall: Span) -> bool {
+    fn may_have_credit(&self, leaf: &Reader, fall: Span) -> bool {
         let (cap, lately) =
             (&self.plan.caps[leaf.planned as usize], fall.from.saturating_sub(KEPT));
-        let issued = leaf.extra.map_or(cap.job.map_or(0, |job| job.at), |made| made.sent);
         let seconds = lately / SECOND..=fall.to / SECOND;
-        (!cap.pooled && (lately..=fall.to).contains(&issued))
-            || leaf.parts.iter().any(|(_, own)| own.read_in.range(seconds.clone()).next().is_some())
+        (!cap.pooled && (lately..=fall.to).contains(&leaf.issued))
+            || leaf.parts.iter().any(|own| own.read_in.range(seconds.clone()).next().is_some())
     }
 }
