@@ -15,6 +15,7 @@ from pathlib import Path
 from random import Random
 
 import mirror_faults  # noqa: F401
+import site_faults  # noqa: F401
 import write_faults  # noqa: F401
 from cluster import FILE_BYTES, Cluster, Stalled
 from doctored import check_the_judge
@@ -54,7 +55,7 @@ SHORT = {
 def play(options):
     random = Random(options.seed)
     binary = (options.binary or BUILT / "countdown").resolve()
-    cluster = Cluster(options.inside, binary, BUILT / "examples")
+    cluster = Cluster(options.inside, binary, BUILT / "examples", options.sites)
     writers = Writers(cluster, options.seed)
     load, publisher = Load(cluster, random, writers), Publisher(cluster)
     kinds = [kind for kind in ROUNDS if kind[0] in SHORT or not options.short]
@@ -126,6 +127,7 @@ def main():
     parser.add_argument("--repeat", type=int, default=1, help="how often to play each round")
     parser.add_argument("--binary", type=Path, help="a `countdown` to test; nothing is built")
     parser.add_argument("--roll", type=Path, metavar="NEXT", help="only upgrade to this program")
+    parser.add_argument("--sites", choices=["cubic", "bbr"], help="put the sites 20 to 50 ms apart")
     parser.add_argument("--keep", action="store_true", help="keep the record of a pass too")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check a kept record")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)

@@ -7,8 +7,10 @@ import signal
 import subprocess
 import time
 from http.client import HTTPConnection, HTTPException
-from itertools import count, product
+from itertools import count, cycle, product
 from pathlib import Path
+
+import sites
 
 COPIES = 4
 # The others are on-demand mirrors. The file does not fit their caches, so they never stop missing.
@@ -18,7 +20,6 @@ AGENTS = ["agent-1", "agent-2"]
 FILE_BYTES = 4 << 20
 PATIENCE_S = 90
 METRICS_PORT = 7401
-READERS_IP = "127.0.0.1"
 FIREWALL = """
 table ip audit {
     set cuts { type ipv4_addr . ipv4_addr; }
@@ -49,7 +50,8 @@ class Node:
     """A device, and its process if it is a grantor or a peer."""
 
     def __init__(self, cluster, name):
-        self.cluster, self.name, self.ip = cluster, name, cluster.new_ip()
+        self.cluster, self.name, self.site = cluster, name, next(cluster.next_site)
+        self.ip = cluster.new_ip(self.site)
         self.home, self.runtime = cluster.folder / name, cluster.folder / "runtime" / name
         self.process, self.role, self.log = None, [], cluster.folder / f"{name}.log"
         self.lies, self.is_hidden, self.is_paused = "", False, False
@@ -172,13 +174,17 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder, binary, examples):
+    def __init__(self, folder, binary, examples, congestion=None):
         self.folder, self.binary, self.examples = folder, binary, examples
         self.events = (folder / "events.jsonl").open("ab", buffering=0)
         self.numbers, self.console_ip = count(10), "127.0.0.2"
+        self.readers_ip, self.next_site = "127.0.0.1", cycle(range(sites.SITES))
         self.grantors, self.peers, self.agents, self.readers = [], [], {}, {}
         self.copies, self.caches, self.root, self.is_merging = [], [], None, False
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self.sites = congestion and sites.Sites(folder, congestion)
+        if self.sites:
+            self.console_ip, self.readers_ip = sites.CONSOLE_IP, sites.READERS_IP
         nft(FIREWALL)
         self.admin = Node(self, "admin")
 
@@ -186,7 +192,9 @@ class Cluster:
         line = json.dumps({"kind": kind, "at": time.monotonic_ns(), **fields})
         self.events.write(f"{line}\n".encode())
 
-    def new_ip(self):
+    def new_ip(self, site: int) -> str:
+        if self.sites:
+            return self.sites.add_address(f"10.99.{site}.{next(self.numbers)}")
         return "127.1.{}.{}".format(*divmod(next(self.numbers), 256))
 
     def new_grantor(self):

@@ -383,7 +383,7 @@ class Round:
     def addresses_change(self):
         def move(node):
             self.stop([node], [Node.kill, Node.power_off])
-            node.ip = self.cluster.new_ip()
+            node.ip = self.cluster.new_ip(node.site)
             node.start()
             self.cluster.admin.must("grantor", "add", node.endpoint)
             self.cluster.note("move", node=node.name)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from cluster import READERS_IP, Node, until
+from cluster import Node, until
 from faults import Round, ips, kind
 from judge import CACHES, Record
 from load import RUSH, Cap
@@ -62,7 +62,7 @@ class MirrorRound(Round):
     @kind
     def mirrors_cut_off(self) -> None:
         """From their sources, so that misses wait through a revocation, or grantors, or readers."""
-        for far in [ips(self.sources()), ips(self.cluster.grantors), [READERS_IP]]:
+        for far in [ips(self.sources()), ips(self.cluster.grantors), [self.cluster.readers_ip]]:
             with self.among_readers() as doomed:
                 self.cluster.cut((far, ips(self.caches())), both_ways=self.random.random() < 0.5)
                 self.wait(0.5)

@@ -14,7 +14,7 @@ from pathlib import Path
 from random import Random
 from threading import Event, Lock, get_ident
 
-from cluster import AGENTS, PATIENCE_S, READERS_IP, Cluster, Node, Stalled, until
+from cluster import AGENTS, PATIENCE_S, Cluster, Node, Stalled, until
 from new_names import NewNames
 
 SHARE, TEAM = "frames", "farm"
@@ -191,7 +191,7 @@ class Writers:
 
     def run(self, agent: Node, words: list, life_s: float | None = None) -> tuple[int, str]:
         streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        with agent.spawn(words, READERS_IP, **streams) as process:
+        with agent.spawn(words, self.cluster.readers_ip, **streams) as process:
             try:
                 told = process.communicate(timeout=life_s or PATIENCE_S)[0]
             except subprocess.TimeoutExpired:

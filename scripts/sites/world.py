@@ -45,17 +45,21 @@ def wait_until(holds: Callable[[], object], limit: float = 30) -> float:
     return time.monotonic() - began
 
 
+def start_router(folder: Path, devices: list[int]) -> ctypes.Array[ctypes.Array[Link]]:
+    """Joins a tun device of each site. Gives the links, by the sites that they lead from and to."""
+    table, router = folder / "links", folder / "router"
+    table.write_bytes(bytes(SITES * SITES * ctypes.sizeof(Link)))
+    output("cc", "-O2", "-o", router, Path(__file__).with_name("router.c"))
+    subprocess.Popen(["nice", "-n-15", router, table, *map(str, devices)], pass_fds=devices)
+    return (Link * SITES * SITES).from_buffer(mmap.mmap(os.open(table, os.O_RDWR), 0))
+
+
 class Network:
     """`congestion` is each host's default. With `lock` before it, no socket may choose another."""
 
     def __init__(self, folder: Path, sites: list[str], congestion: str) -> None:
         self.sites, self.holders = sites, {}
-        table, router = folder / "links", folder / "router"
-        table.write_bytes(bytes(SITES * SITES * ctypes.sizeof(Link)))
-        self.links = (Link * SITES * SITES).from_buffer(mmap.mmap(os.open(table, os.O_RDWR), 0))
-        devices = [self.add_site(site, congestion) for site in sites]
-        output("cc", "-O2", "-o", router, Path(__file__).with_name("router.c"))
-        subprocess.Popen(["nice", "-n-15", router, table, *map(str, devices)], pass_fds=devices)
+        self.links = start_router(folder, [self.add_site(site, congestion) for site in sites])
 
     def add_site(self, site: str, congestion: str) -> int:
         holder = self.holders[site] = subprocess.Popen(["unshare", "--net", "sleep", "3600"]).pid
