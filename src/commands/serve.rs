@@ -165,9 +165,14 @@ impl Serve {
                 on_demand.nudge();
             };
             let mirror = replicator.run(nudged);
+            let stopped = async {
+                let ended = lifetime.ended().await;
+                peer.send_readers_away().await;
+                ended
+            };
             tokio::select! {
                 biased;
-                ended = lifetime.ended() => ended,
+                ended = stopped => ended,
                 refusal = peer.ended() => ended(refusal).await,
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 never = record_stats(&peer, &on_demand, stats_file.as_mut()) => match never {},

@@ -188,7 +188,7 @@ impl<W> Budget<W> {
         known
     }
 
-    /// A grantor says that the reader is on its way here, so its stay begins now.
+    /// The reader or a grantor says that the reader is on its way here, so its stay begins now.
     pub fn expect(&mut self, now: Time, leaf: Leaf) {
         let Ok((id, line)) = self.line_for(leaf) else { return };
         line.demand.on_expected(now);

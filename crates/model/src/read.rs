@@ -48,6 +48,11 @@ pub enum ToPeer {
     /// first frame. The peer sends the signed answer as a frame of its own, or hangs up. With `will_read`,
     /// it asks for a unit meanwhile.
     Routes { cap: CapId, nonce: u64, will_read: bool },
+    /// The holder is about to move here, so the peer gets some spare units. Free, and answered by
+    /// [`FromPeer::Prepared`] when a read would be.
+    Prepare { cap: CapId },
+    /// The answer to [`FromPeer::Leaving`]: the holder needs only the replies that it is owed.
+    Moved,
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.
@@ -138,4 +143,8 @@ pub enum FromPeer {
     /// The request waits for a disk that does not answer. It is still served if the disk does, and a
     /// cancellation is answered at once. Only a holder that has sent a ping is told.
     Stalled { id: u64 },
+    /// The peer is about to stop. It serves for a moment more, while the holder has other peers prepare.
+    Leaving,
+    /// The peer has so many units for `cap`. With none, a read will be told why.
+    Prepared { cap: CapId, units: u8 },
 }

@@ -30,13 +30,18 @@ pub enum Mail {
         number: u64,
         body: Result<Vec<u8>, Unserved>,
     },
+    /// The peer is about to stop.
+    Leaving(Hold),
 }
+
+/// The stop waits until each of these is dropped.
+pub type Hold = mpsc::Sender<std::convert::Infallible>;
 
 impl Mail {
     pub fn into_unit(self) -> Option<Unit> {
         match self {
             Self::Taken { taken, .. } => taken.ok(),
-            Self::Loaded { .. } => None,
+            Self::Loaded { .. } | Self::Leaving(_) => None,
         }
     }
 }

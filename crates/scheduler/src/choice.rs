@@ -29,10 +29,10 @@ const MAX_PROBED: usize = 64;
 const MAX_SCOUTED: usize = 8;
 
 /// One read's view of its candidates. Looking at them also dials and pings those that it may need.
-pub struct Choice<'a, R> {
+pub struct Choice<'a, R, P> {
     pool: &'a mut Pool<R>,
     leaf: &'a Leaf,
-    read: &'a Read<R>,
+    read: &'a Read<P>,
     now: Instant,
     /// How many candidates are silent, and how many cannot get units.
     silent: usize,
@@ -48,8 +48,8 @@ pub struct Choice<'a, R> {
     max_distance: Option<Duration>,
 }
 
-impl<'a, R> Choice<'a, R> {
-    pub fn new(pool: &'a mut Pool<R>, leaf: &'a Leaf, read: &'a Read<R>, now: Instant) -> Self {
+impl<'a, R, P> Choice<'a, R, P> {
+    pub fn new(pool: &'a mut Pool<R>, leaf: &'a Leaf, read: &'a Read<P>, now: Instant) -> Self {
         let (mut silent, mut unable, mut since) = (0, 0, now);
         for peer in read.wanted.candidates.iter().map(|it| &pool[it.peer]) {
             match (peer.standing(now), peer.avoided) {
@@ -467,7 +467,7 @@ impl<'a, R> Choice<'a, R> {
         }
     }
 
-    fn candidates(&self) -> impl Iterator<Item = &'a Candidate> + Clone + use<'a, R> {
+    fn candidates(&self) -> impl Iterator<Item = &'a Candidate> + Clone + use<'a, R, P> {
         self.read.wanted.candidates.iter()
     }
 

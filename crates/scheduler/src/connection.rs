@@ -57,6 +57,8 @@ pub struct Connection<R> {
     pub after: Vec<ToPeer>,
     /// A read waits for its next pong.
     pub is_probed: bool,
+    /// The peer is about to stop, and waits for [`Self::part`].
+    pub owes_parting: bool,
     pub used_at: Instant,
     /// The peer has sent a whole frame.
     pub has_answered: bool,
@@ -110,6 +112,7 @@ impl<R> Connection<R> {
             before: Vec::new(),
             after: Vec::new(),
             is_probed: false,
+            owes_parting: false,
             used_at: now,
             has_answered: false,
             frame_began: None,
@@ -147,6 +150,12 @@ impl<R> Connection<R> {
 
     pub fn ping(&mut self) {
         self.before.push(ToPeer::Ping);
+    }
+
+    /// Tells a leaving peer that the requests which are queued are the last that it need wait for.
+    pub fn part(&mut self) {
+        self.owes_parting = false;
+        self.after.push(ToPeer::Moved);
     }
 
     /// Queues a frame that may be lost without harm. A release follows the requests that are queued.

@@ -7,7 +7,7 @@ use countdown_model::Refusal;
 
 use crate::admission::{Gate, Growth, Pacer};
 use crate::peer::PeerId;
-use crate::read::{ReadId, is_passing};
+use crate::read::{ReadId, Wanted, is_passing};
 use crate::speed::Wait;
 use crate::timing::{MAX_QUEUED, MAX_STALL, RETRY};
 
@@ -34,6 +34,8 @@ pub struct Leaf {
     /// The reads that were served since the last that waited for a fetch.
     pub hits_in_a_row: u64,
     pub growth: Growth,
+    /// One of its latest reads, which shows where it would go if a peer left.
+    pub usual: Option<Wanted>,
     /// Its reads that no peer can be asked for.
     pub stranded: BTreeSet<ReadId>,
     /// Its reads in the second that began then, and whether the one before was busy.
@@ -65,6 +67,10 @@ pub struct Lane {
     pub progress_at: Option<Instant>,
     /// The peer has had a request, and no release since.
     pub is_visited: bool,
+    /// The peer has sent the leaf away, and has not prepared for it since.
+    pub was_left: bool,
+    /// When the peer was asked to prepare, until it answers.
+    pub preparing_since: Option<Instant>,
     /// The number of its last request, and of the last for which it is kept. As in [`Leaf::sent`].
     uses: [Option<(u64, u64)>; 2],
 }
@@ -94,7 +100,9 @@ impl Leaf {
     /// Forgets what is of no more use. Returns whether anything is left.
     pub fn tidy(&mut self, now: Instant) -> bool {
         let is_recent = |it: &Lane| it.sent_at.is_some_and(|at| now < at + MAX_QUEUED);
-        self.lanes.retain(|it| it.is_visited || it.reads() > 0 || is_recent(it));
+        let is_at_home = self.lanes.iter().any(|it| it.is_visited);
+        let may_move_in = |it: &Lane| is_at_home && (it.was_left || it.preparing_since.is_some());
+        self.lanes.retain(|it| it.is_visited || it.reads() > 0 || is_recent(it) || may_move_in(it));
         if self.lanes.iter().all(|it| it.waiting() == 0) {
             self.growth.on_cleared();
         }

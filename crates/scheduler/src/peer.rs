@@ -29,6 +29,8 @@ pub enum Standing {
 /// Why a peer is avoided. Milder faults sort first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
+    /// It still serves, but is about to stop.
+    Leaving,
     /// It refused, for a reason of its own, what another peer then served.
     Lacking,
     /// It could not serve a read: it has no majority, is overloaded or is stopping.
@@ -54,6 +56,8 @@ pub struct Peer {
     avoid_for: Backoff,
     /// It has said that the grantors do not answer it, and has served nothing since.
     pub is_cut_off: bool,
+    /// It has said that it is about to stop, and is still connected.
+    pub is_leaving: bool,
     /// When it last served a read, or said that it reaches the grantors.
     pub able_at: Option<Instant>,
     /// When it last said that it was fetching for this reader.
@@ -98,6 +102,7 @@ impl Peer {
             avoided: None,
             avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
             is_cut_off: false,
+            is_leaving: false,
             able_at: None,
             fetching_at: None,
             fetched_at: None,
@@ -141,6 +146,7 @@ impl Peer {
             _ if self.failed_at.is_some() => Standing::Down,
             _ if self.silent_since.is_some() => Standing::Silent,
             Some(Avoided { fault, until, .. }) if now < until => Standing::Avoided(fault, until),
+            _ if self.is_leaving => Standing::Avoided(Fault::Leaving, now),
             _ => Standing::Ready,
         }
     }
@@ -154,7 +160,7 @@ impl Peer {
     pub fn is_lost(&self, now: Instant) -> bool {
         match self.standing(now) {
             Standing::Ready => false,
-            Standing::Down | Standing::Avoided(Fault::Broken, _) => true,
+            Standing::Down | Standing::Avoided(Fault::Broken | Fault::Leaving, _) => true,
             Standing::Silent => self.silent_since.is_some_and(|at| now >= at + MAX_STALL),
             Standing::Avoided(..) => self.avoided.is_some_and(|it| now >= it.since + OVERDUE),
         }

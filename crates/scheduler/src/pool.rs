@@ -269,7 +269,8 @@ impl<R> Pool<R> {
         if purpose == Purpose::Main {
             let peer = &mut self[id.peer];
             (peer.failed_at, peer.silent_since, peer.is_relayed) = (None, None, is_relayed);
-            (peer.round_trip, peer.is_cut_off) = (Some(handshake / 2), false);
+            (peer.round_trip, peer.is_cut_off, peer.is_leaving) =
+                (Some(handshake / 2), false, false);
             peer.answered_send = peer.answered_send.max(Some(dialed_at));
         }
         self.on_spoke(id, now);
@@ -351,6 +352,11 @@ impl<R> Pool<R> {
         if has_failed && connection.purpose == Purpose::Main {
             self[id.peer].failed_at = Some(now);
             self[id.peer].on_round_trip(now - connection.dialed_at);
+        }
+        let peer = &mut self[id.peer];
+        if connection.purpose == Purpose::Main && std::mem::take(&mut peer.is_leaving) {
+            // It has given its units back, so it keeps no place among a leaf's homes.
+            (peer.failed_at, peer.progress_at) = (Some(now), None);
         }
         self.has_news = true;
         Some(connection)

@@ -103,14 +103,14 @@ impl<R> Read<R> {
 
     /// A mirror that had no source for this read comes after all that have not been asked, whatever
     /// it does for other files.
-    pub fn standing_of(&self, peer: PeerId, pool: &Pool<R>, now: Instant) -> Standing {
+    pub fn standing_of<P>(&self, peer: PeerId, pool: &Pool<P>, now: Instant) -> Standing {
         let failure = self.failed.iter().find(|it| self.is_unsourced && it.0 == peer);
         let lacking = failure.and_then(|it| Some(Standing::Avoided(Fault::Lacking, it.1?)));
         pool[peer].standing(now).max(lacking.unwrap_or(Standing::Ready))
     }
 
     /// Not if `peer` has just failed the read, or has it on a connection that works.
-    pub fn may_ask(&self, peer: PeerId, pool: &Pool<R>, now: Instant) -> bool {
+    pub fn may_ask<P>(&self, peer: PeerId, pool: &Pool<P>, now: Instant) -> bool {
         let is_barred =
             |it: &(PeerId, Option<Instant>)| it.0 == peer && it.1.is_none_or(|at| now < at);
         let has_it = |it: &Attempt| {

@@ -861,3 +861,39 @@ fn a_leaf_knows_whether_its_window_or_its_peer_holds_it_back() {
         assert_eq!(reader.scheduler.is_held_by_window(LEAF), is_dry);
     }
 }
+
+#[test]
+fn a_leaf_leaves_a_stopping_peer_and_returns_only_once_the_next_has_prepared() {
+    let (mut reader, prepare) =
+        (Reader::new(3, Role::Copy, &[1; 2]), ToPeer::Prepare { cap: LEAF });
+    reader.offer(500, 100);
+    let stopping = reader.peers[0].connections[0];
+    reader.scheduler.on_leaving(stopping, reader.now());
+    reader.step();
+    assert_eq!(reader.peers[1].hints, std::slice::from_ref(&prepare), "before the next read");
+    reader.offer(300, 100);
+    assert_eq!((reader.requests(), reader.peers[0].hints.len()), (vec![8, 0], 0));
+
+    reader.scheduler.on_prepared(reader.peers[1].connections[0], LEAF, 4);
+    reader.offer(300, 100);
+    assert_eq!(reader.requests(), [8, 3]);
+    assert_eq!(reader.peers[0].hints, [ToPeer::Moved, ToPeer::Release { cap: LEAF }]);
+
+    reader.peers[0].hints.clear();
+    reader.scheduler.on_closed(stopping, true, reader.now());
+    reader.offer(500, 100);
+    assert_eq!((reader.requests(), &reader.peers[0].hints), (vec![8, 8], &vec![prepare]));
+    reader.scheduler.on_prepared(reader.peers[0].connections[1], LEAF, 4);
+    reader.offer(300, 100);
+    assert_eq!((reader.requests(), reader.late(0, 5)), (vec![11, 8], 0));
+}
+
+#[test]
+fn a_reader_with_no_other_peer_does_not_hold_up_a_stop_and_is_served_until_then() {
+    let mut reader = Reader::new(3, Role::Copy, &[1]);
+    reader.offer(200, 100);
+    reader.scheduler.on_leaving(reader.peers[0].connections[0], reader.now());
+    reader.offer(200, 100);
+    assert_eq!(reader.peers[0].hints[0], ToPeer::Moved);
+    assert_eq!((reader.requests(), reader.late(0, 5)), (vec![4], 0));
+}

@@ -31,10 +31,11 @@ const ADMIN: HostId = 33;
 const FILES_IN_A_SHOT: usize = 4;
 const SHOTS_OF_A_JOB: usize = 20;
 const READ_BYTES: usize = 1 << 10;
-const BURST: usize = 4;
 /// They make 500 and 1,000 reads a second.
-const RENDERER: Habit = Habit { burst_gap_ms: 8, bursts_on_a_file: 5 };
-const TRANSCODER: Habit = Habit { burst_gap_ms: 4, bursts_on_a_file: 50 };
+const RENDERER: Habit = Habit { burst: 4, burst_gap_ms: 8, bursts_on_a_file: 5 };
+const TRANSCODER: Habit = Habit { burst: 4, burst_gap_ms: 4, bursts_on_a_file: 50 };
+/// It makes 5, and so has one home. The first job keeps to a file that every mirror has.
+const VIEWER: Habit = Habit { burst: 1, burst_gap_ms: 200, bursts_on_a_file: 1 << 30 };
 const LATE: Duration = Duration::from_millis(200);
 
 type File = (SharePath, Bytes);
@@ -42,6 +43,7 @@ type File = (SharePath, Bytes);
 /// How a job reads, on average.
 #[derive(Clone, Copy)]
 struct Habit {
+    burst: usize,
     burst_gap_ms: usize,
     bursts_on_a_file: usize,
 }
@@ -254,7 +256,7 @@ async fn render(
             // Some files are read far more than others.
             at = job * count + dice.below(count).min(dice.below(count));
         }
-        for _ in 0..BURST {
+        for _ in 0..habit.burst {
             let ((path, bytes), began) = (files[at].clone(), Instant::now());
             let (capability, reads) = (capability.clone(), reads.clone());
             let offset = dice.below(bytes.len() - READ_BYTES);
@@ -340,4 +342,28 @@ fn fast_jobs_are_in_time_from_their_first_read() {
         farm.late_pct(0..2_000)
     });
     assert!(late.iter().all(|it| *it < 0.1), "a cold start is late: {late:?}%");
+}
+
+/// See `journal/an-orderly-stop.md`. Each move costs a refill, which here takes longer than a read may.
+#[test]
+fn mirrors_that_restart_in_turn_make_no_read_late_unless_they_are_killed() {
+    let late_pct = |is_orderly: bool| {
+        let mut farm = Farm::start_with(1, VIEWER, 1);
+        farm.pass(2_000);
+        farm.set_sync_ms(250);
+        for host in MIRRORS {
+            if is_orderly {
+                farm.machines[host].stop();
+                while !farm.machines[host].has_exited() {
+                    farm.pass(1);
+                }
+            }
+            farm.machines[host].kill(true);
+            farm.machines[host].start();
+            farm.pass(1_500);
+        }
+        farm.late_pct(2_000..farm.now)
+    };
+    assert_eq!(late_pct(true), 0.0);
+    assert!(late_pct(false) > 0.0);
 }

@@ -369,7 +369,11 @@ async fn run_peer(
     };
     tokio::select! {
         biased;
-        () = stop.notified() => {}
+        () = async {
+            stop.notified().await;
+            ready.store(false, Relaxed);
+            peer.send_readers_away().await;
+        } => {}
         _ = peer.ended() => {}
         () = fetching => {}
     }

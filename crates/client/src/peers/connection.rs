@@ -242,6 +242,8 @@ impl Task {
                 now,
             ),
             FromPeer::Stalled { id } => scheduler.on_stalled(self.id, id, now),
+            FromPeer::Leaving => scheduler.on_leaving(self.id, now),
+            FromPeer::Prepared { cap, units } => scheduler.on_prepared(self.id, cap, units),
             FromPeer::Closing(refusal) => {
                 // Every read is told why the peer did not take the connection.
                 while let (Refusal::Unavailable(_) | Refusal::Incompatible(_), Some(id)) =

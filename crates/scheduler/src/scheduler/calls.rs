@@ -48,6 +48,10 @@ impl<R: Clone> Scheduler<R> {
     pub fn submit(&mut self, wanted: Wanted, payload: R, now: Instant) -> ReadId {
         let leaf = self.leaves.entry(wanted.leaf).or_default();
         leaf.count_read(now);
+        let is_usual = |it: &Wanted| Arc::ptr_eq(&it.candidates, &wanted.candidates);
+        if wanted.manner != Manner::Test && !leaf.usual.as_ref().is_some_and(is_usual) {
+            leaf.usual = Some(wanted.clone());
+        }
         leaf.growth.reads += usize::from(wanted.manner == Manner::Prompt);
         self.ticked_at.get_or_insert(now);
         self.last_id += 1;

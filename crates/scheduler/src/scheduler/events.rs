@@ -256,6 +256,9 @@ impl<R: Clone> Scheduler<R> {
                 }
             }
         }
+        if connection.purpose == Purpose::Main {
+            self.on_unreachable(id.peer);
+        }
         let lanes = self.leaves.values().filter_map(|it| it.lane(id.peer));
         let unsent = lanes.flat_map(|it| &it.gates).flat_map(|it| &it.patient).copied();
         let tests = unsent.filter(|it| self.reads[it].wanted.manner == Manner::Test);

@@ -2,6 +2,7 @@
 
 mod calls;
 mod events;
+mod moving;
 mod placing;
 mod review;
 

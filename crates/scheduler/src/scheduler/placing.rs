@@ -30,7 +30,9 @@ impl<R: Clone> Scheduler<R> {
         }
         let mut choice = Choice::new(&mut self.pool, leaf, read, now);
         let best = choice.best(self.homes);
-        let peer = best.map(|(peer, _)| peer).or_else(|| choice.last_resort());
+        let last_resort = best.is_none().then(|| choice.last_resort()).flatten();
+        let best = best.map(|it| super::moving::while_moving(it, leaf, read, &mut self.pool, now));
+        let peer = best.map(|(peer, _)| peer).or(last_resort);
         let is_first_try = read.failed.is_empty() && read.earlier.is_empty();
         read.homes = best.filter(|_| is_first_try).map_or(Homes::default(), |(_, homes)| homes);
         read.place = Place::Stranded;
