@@ -10,6 +10,7 @@ leaves them. They run side by side, and need about four cores each.
 
 import argparse
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -17,14 +18,19 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from scenarios import SCENARIOS, Bench
+from world import NOBODY
 
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 UNSHARE = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"]
 
 
 def play(binary: Path, name: str, folder: Path) -> bool:
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", folder], check=True)
-    os.environ["COUNTDOWN_RUNTIME_DIR"] = tempfile.mkdtemp(dir=folder)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", folder], check=True)
+    os.chown(folder, NOBODY, NOBODY)
+    # That user may not be able to reach the checkout.
+    (folder / "examples").mkdir()
+    shutil.copy(binary.parent / "examples/paced-reads", folder / "examples")
+    binary = Path(shutil.copy(binary, folder))
     figures = list(BY_NAME[name](Bench(binary, folder)))
     shown = (f"{it.name} {it.value:.4g}{'' if it.holds else ' MISSED'}" for it in figures)
     print(f"{name}: {'; '.join(shown)}", flush=True)

@@ -138,7 +138,7 @@ def first_read(bench: Bench) -> Figures:
     group.share("reel", 1, 1)
     group.mirror("reel", group.peers("cloud", 1))
     (bench.folder / "shares/reel/note.txt").write_text("text")
-    group.run("admin", "share", bench.folder / "shares/reel", "--name", "reel")
+    group.publish("reel")
     caps = [group.grant("reel", "node") for _ in range(6)]
     waits = [group.time_ms("node", "cat", cap, "note.txt") for cap in caps]
     yield Figure("round trips of the node's first job", waits[0] / 150)
@@ -246,16 +246,28 @@ def far_leader(bench: Bench) -> Figures:
 
 
 def lossy_link(bench: Bench, congestion: str, at_least: float) -> Figures:
+    """Only `run` is root's, as not every machine lets others mount."""
     network, group = bench.studio_and_cloud(40, 300, congestion=congestion)
+    group.admit("root-node", "cloud")
     group.share("reel", 30, 12)
+    group.share("film", 1, 360)
     network.lose("studio", "cloud", 0.1)
+    for device in ["node-1", "node-2"]:
+        group.admit(device, "cloud")
+    gateway = group.command("node-2", "gateway", group.grant("film", "node-2"))
+    served = subprocess.Popen(gateway, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    assert served.stdout
+    url, script = served.stdout.readline().strip(), 'cat "$COUNTDOWN_INPUT"/*'
     tools = {
-        "get": ["get", group.grant("reel", "node"), bench.folder / "copy"],
-        "run": ["run", group.grant("reel", "node"), "--", "sh", "-c", 'cat "$COUNTDOWN_INPUT"/*'],
+        "get": group.command("node", "get", group.grant("reel", "node"), bench.folder / "copy"),
+        "cat": group.command("node-1", "cat", group.grant("film", "node-1"), "000.bin"),
+        "run": group.command(
+            "root-node", "run", group.grant("reel", "root-node"), "--", "sh", "-c", script
+        ),
+        "gateway": [*group.on("node-2"), "curl", "-s", "--noproxy", "*", f"{url}000.bin"],
     }
-    for tool, words in tools.items():
-        quiet = subprocess.DEVNULL
-        reader = subprocess.Popen(group.command("node", *words), stdout=quiet, stderr=quiet)
+    for tool, command in tools.items():
+        reader = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         time.sleep(4)
         before = network.crossed("studio", "cloud")
         time.sleep(4)

@@ -18,6 +18,8 @@ SITES = 8
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 LATE_MS = 200
 MIB = 1 << 20
+NOBODY = 65534
+AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
 
 
 class Link(ctypes.Structure):
@@ -138,7 +140,10 @@ class Job:
 
 
 class Group:
-    """Grantors `g0`, `g1` and so on at `grantors`, and an `admin` that serves at the first site."""
+    """Grantors `g0`, `g1` and so on at `grantors`, and an `admin` that serves at the first site.
+
+    They run as an ordinary user, but for the devices whose names begin with `root`.
+    """
 
     def __init__(self, binary: Path, folder: Path, network: Network, grantors: list[str]) -> None:
         self.binary, self.folder, self.network = binary, folder, network
@@ -153,7 +158,13 @@ class Group:
 
     def command(self, device: str, *words: object) -> list[str]:
         home = ["--home", str(self.folder / device)]
-        return [*self.network.at(self.sites[device]), str(self.binary), *home, *map(str, words)]
+        return [*self.on(device), str(self.binary), *home, *map(str, words)]
+
+    def on(self, device: str) -> list[str]:
+        """What runs a program at the device's site, and as its user."""
+        runtime = ["env", f"COUNTDOWN_RUNTIME_DIR={self.folder / device}.runtime"]
+        user = [] if device.startswith("root") else AS_NOBODY
+        return [*self.network.at(self.sites[device]), *user, *runtime]
 
     def run(self, device: str, *words: object) -> str:
         return output(*self.command(device, *words))
@@ -200,6 +211,11 @@ class Group:
         folder.mkdir(parents=True)
         for number in range(files):
             (folder / f"{number:03}.bin").write_bytes(os.urandom(mib * MIB))
+        self.publish(name)
+
+    def publish(self, name: str) -> None:
+        folder = self.folder / "shares" / name
+        output("chown", "-R", f"{NOBODY}:{NOBODY}", folder)
         self.run("admin", "share", folder, "--name", name)
 
     def mirror(self, share: str, peers: list[str], *options: str) -> None:
@@ -219,8 +235,8 @@ class Group:
             seconds,
             kib << 10,
         ]
-        at = self.network.at(self.sites[holder])
-        return Job([*at, *map(str, [reader, *words])], self.folder / f"{next(self.numbers)}.reads")
+        record = self.folder / f"{next(self.numbers)}.reads"
+        return Job([*self.on(holder), *map(str, [reader, *words])], record)
 
     def metric(self, device: str, name: str) -> float:
         address = f"http://127.0.0.1:{self.ports[device] + 1}/metrics"

@@ -273,7 +273,15 @@ impl Capability {
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
         let payer = self.shared.leaves.as_ref().map(Arc::downgrade);
-        Request { cap: self.leaf(), operation, version: self.version(), tag: self.tag, payer }
+        let spread = self.pace.as_ref().and_then(|it| it.spread());
+        Request {
+            cap: self.leaf(),
+            operation,
+            version: self.version(),
+            tag: self.tag,
+            spread,
+            payer,
+        }
     }
 
     /// The root that replies to this handle must match.

@@ -53,6 +53,9 @@ pub enum ToPeer {
     Prepare { cap: CapId },
     /// The answer to [`FromPeer::Leaving`]: the holder needs only the replies that it is owed.
     Moved,
+    /// The replies from here on should leave evenly, at so many bytes a second, or with `None` at once.
+    /// Free and unanswered.
+    Spread(Option<u32>),
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.
@@ -147,4 +150,6 @@ pub enum FromPeer {
     Leaving,
     /// The peer has so many units for `cap`. With none, a read will be told why.
     Prepared { cap: CapId, units: u8 },
+    /// Follows a long reply that only random loss has slowed. Another connection would carry as much again.
+    HeldByLoss,
 }

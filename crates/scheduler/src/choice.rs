@@ -51,16 +51,25 @@ pub struct Choice<'a, R, P> {
 impl<'a, R, P> Choice<'a, R, P> {
     pub fn new(pool: &'a mut Pool<R>, leaf: &'a Leaf, read: &'a Read<P>, now: Instant) -> Self {
         let (mut silent, mut unable, mut since) = (0, 0, now);
+        let (mut nearest_unable, mut nearest_ready) = (Duration::MAX, Duration::MAX);
         for peer in read.wanted.candidates.iter().map(|it| &pool[it.peer]) {
             match (peer.standing(now), peer.avoided) {
+                (Standing::Ready, _) => nearest_ready = nearest_ready.min(peer.site.distance()),
                 (Standing::Silent, _) => silent += 1,
                 (Standing::Avoided(Fault::Unable, _), Some(avoided)) => {
                     (unable, since) = (unable + 1, since.min(avoided.since));
+                    nearest_unable = nearest_unable.min(peer.site.distance());
                 }
                 _ => {}
             }
         }
-        let doubted_since = (unable >= WITNESSES).then_some(since);
+        // So does a whole site. A window that went to another would keep the reads there for seconds.
+        let would_leave = unable > 0
+            && nearest_ready < Duration::MAX
+            && is_further(nearest_ready, nearest_unable);
+        let doubted_since = (unable >= WITNESSES
+            || would_leave && std::env::var_os("NO_DOUBT").is_none())
+        .then_some(since);
         let (nearest_site, max_distance) = (None, None);
         let mut choice = Self {
             pool,
@@ -102,7 +111,26 @@ impl<'a, R, P> Choice<'a, R, P> {
         let mut homes = self.homes(first, most_homes);
         homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
         let home = self.soonest_of(&homes)?;
+        let home = self.in_turn(home, first, &homes).unwrap_or(home);
         Some((self.quicker_than(home, first, &homes).unwrap_or(home), homes))
+    }
+
+    /// Where a group spans sites, full copies that are as prompt as `soonest` take turns. A home with few
+    /// reads has no reserve, and could not help out while the loss of a site makes checks slower.
+    fn in_turn(&self, soonest: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
+        if self.nearest_site.is_none()
+            || first.role != Role::Copy
+            || self.read.wanted.is_long
+            || std::env::var_os("NO_TURN").is_some()
+        {
+            return None;
+        }
+        let limit = self.wait_at_home(soonest) + MIN_GAIN / 8;
+        let usable = self.candidates().filter(|it| homes.contains(&it.peer) && self.is_usable(it));
+        let is_idle = |it: &PeerId| self.lane(*it).is_none_or(|lane| lane.reads() == 0);
+        let prompt = usable.map(|it| it.peer).filter(is_idle);
+        let prompt = prompt.filter(|it| self.wait_at_home(*it) <= limit);
+        prompt.min_by_key(|it| self.lane(*it).and_then(|lane| lane.sent_at))
     }
 
     /// The least bad of the peers that answer, for a read that has no [`Self::best`].

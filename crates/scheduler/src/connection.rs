@@ -1,7 +1,7 @@
 //! The requests on one connection, and the frames that wait to leave by it.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use countdown_model::limits;
 use countdown_model::read::ToPeer;
@@ -42,8 +42,6 @@ pub struct Connection<R> {
     pub dialed_at: Instant,
     /// `None` until the handshake ends.
     pub timer: Option<SilenceTimer>,
-    /// The round trip that the kernel has timed in that, with any queue that the path had.
-    pub distance: Option<Duration>,
     pub silent_since: Option<Instant>,
     /// When it was dialed, or last ended a silence.
     pub spoke_at: Instant,
@@ -102,7 +100,6 @@ impl<R> Connection<R> {
             number,
             purpose,
             dialed_at: now,
-            distance: None,
             timer: None,
             silent_since: None,
             spoke_at: now,

@@ -69,6 +69,8 @@ pub struct Peer {
     /// The round trip with empty queues, if it was ever connected.
     pub round_trip: Option<Duration>,
     pub is_relayed: bool,
+    /// It has said that random loss holds its connections back.
+    pub is_lossy: bool,
     pub site: Site,
     /// What pings take, and short reads that wait for no unit or fetch.
     pub delay: Wait,
@@ -109,6 +111,7 @@ impl Peer {
             answered_send: None,
             round_trip: None,
             is_relayed: false,
+            is_lossy: false,
             site: Site::default(),
             delay: Wait::default(),
             lag: Duration::ZERO,

@@ -11,6 +11,7 @@ use crate::connection::{Connection, ConnectionId, Purpose};
 use crate::peer::{Fault, Peer, PeerId, Standing};
 use crate::read::Event;
 use crate::silence::{NextStep, Patience, SilenceTimer};
+use crate::speed::MIB;
 use crate::timing::{
     CROWDED, IDLE, MAX_PATIENCE, MAX_STALL, MIN_SILENCE, PING_AFTER, RETRY, SLOW_MIB, TICK,
 };
@@ -19,7 +20,7 @@ use crate::timing::{
 const MAX_LONG_CONNECTIONS: usize = 3;
 /// The same on a long path that loses packets, from a host that may not use BBR. CUBIC then keeps each
 /// connection to some 60 KB for each round trip, however empty the link is.
-const MAX_LOSSY_CONNECTIONS: usize = 16;
+const MAX_LOSSY_CONNECTIONS: usize = 32;
 
 /// What the scheduler's owner must do.
 pub enum Output<R> {
@@ -234,25 +235,39 @@ impl<R> Pool<R> {
         let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
         let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
         let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
-        let are_all_busy = least.is_some_and(|(bytes, _)| bytes > 0);
-        let more = match are_all_busy && self.is_held_by_loss(id) {
-            true => count.min(MAX_LOSSY_CONNECTIONS.saturating_sub(count)),
-            false => usize::from(is_wide && has_queue && count < most),
-        };
-        (0..more).for_each(|_| self.dial(id, Purpose::Extra, now));
+        if is_wide && has_queue && count < most {
+            self.dial(id, Purpose::Extra, now);
+        }
         Some(least.map_or(main, |(_, number)| ConnectionId { number, ..main }))
     }
 
-    /// Whether each connection to a far peer is slow although the path has no queue. Each handshake
-    /// looks for one, so all must have ended. One may only have met a burst.
-    fn is_held_by_loss(&self, id: PeerId) -> bool {
-        let (peer, all) = (&self[id], &self.connections[id.0]);
-        let Some(distance) = peer.site.measured.filter(|it| *it > SITE) else { return false };
-        let is_slow = |per_mib| 8 * distance < per_mib && per_mib < 40 * distance;
-        let has_met_queue = |it: &&Connection<R>| it.distance > Some(distance + SITE);
-        peer.pace.per_mib().is_some_and(is_slow)
-            && all.iter().all(|it| it.timer.is_some())
-            && all.iter().filter(has_met_queue).count() < 2
+    /// Dials a few more for each such word, while many of those that there are have work.
+    pub fn on_held_by_loss(&mut self, id: PeerId, now: Instant) {
+        self[id].is_lossy = true;
+        let all = &self.connections[id.0];
+        let busy = all.iter().filter(|it| it.long_bytes() > 0).count();
+        let most = MAX_LOSSY_CONNECTIONS.min(4 * (busy + 1));
+        (all.len()..most).take(4).for_each(|_| self.dial(id, Purpose::Extra, now));
+    }
+
+    /// A block for each connection, if loss has added some.
+    pub fn bytes_for_loss(&self, peer: PeerId) -> u64 {
+        if self[peer].is_lossy { self.up(peer).count() as u64 * MIB } else { 0 }
+    }
+
+    /// Whether a connection to `id` would soon get to a further long request. On a long path loss can
+    /// slow one at any time, and what waits behind it there cannot move to the others.
+    pub fn takes_long_request(&self, id: PeerId) -> bool {
+        let peer = &self[id];
+        let Some(distance) = peer.site.measured.filter(|it| *it > SITE) else { return true };
+        let room = match peer.is_lossy {
+            true => MIB / 2,
+            false => 2 * MIB + peer.pace.bytes_in(2 * distance).unwrap_or(0),
+        };
+        // Short reads may have the main one to themselves.
+        let has_others = self.up(id).count() > 1 && peer.short_at.is_some();
+        let mut open = self.up(id).filter(|it| it.purpose != Purpose::Main || !has_others);
+        open.any(|it| it.long_bytes() < room) || std::env::var_os("NO_ROOM").is_some()
     }
 
     pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {
@@ -271,7 +286,7 @@ impl<R> Pool<R> {
             (peer.failed_at, peer.silent_since, peer.is_relayed) = (None, None, is_relayed);
             (peer.round_trip, peer.is_cut_off, peer.is_leaving) =
                 (Some(handshake / 2), false, false);
-            peer.answered_send = peer.answered_send.max(Some(dialed_at));
+            (peer.answered_send, peer.is_lossy) = (peer.answered_send.max(Some(dialed_at)), false);
         }
         self.on_spoke(id, now);
         self.has_news = true;

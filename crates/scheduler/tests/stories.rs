@@ -29,6 +29,8 @@ struct Peer {
     /// It then says so of each request, and gives back those that are cancelled.
     tells_of_hang: bool,
     is_relayed: bool,
+    /// It says after each reply that loss holds the connection back.
+    is_lossy: bool,
     /// What its connections show.
     distance: Option<Duration>,
     fetches: bool,
@@ -237,6 +239,9 @@ impl Reader {
         };
         let reply = refusal.as_ref().map_or(served, Reply::Refused);
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
+        if peer.is_lossy {
+            self.scheduler.on_held_by_loss(to, now);
+        }
         if settled.is_wanted && refusal == Some(Refusal::Exhausted) {
             self.end(settled.payload.0, Some(Event::Exhausted(to.peer)));
         } else if settled.is_wanted && refusal.is_some() {
@@ -841,15 +846,15 @@ fn a_dial_to_a_far_site_has_its_two_round_trips_before_the_peer_counts_as_silent
 }
 
 #[test]
-fn a_far_path_on_which_each_connection_is_slow_gets_more_of_them() {
-    let connections = |distance| {
+fn a_far_path_on_which_loss_holds_each_connection_back_gets_more_of_them() {
+    let connections = |distance, is_lossy| {
         let mut reader = reader_among_sites(0, &[(Role::Copy, distance as u16, distance)]);
-        reader.peers[0].service_ms = 700;
+        (reader.peers[0].service_ms, reader.peers[0].is_lossy) = (700, is_lossy);
         reader.work_through(40, 24, Manner::Download, MIB);
         reader.peers[0].connections.len()
     };
-    assert_eq!([connections(0), connections(10)], [1, 1], "these are thin links");
-    assert!(connections(40) >= 16);
+    assert_eq!([0, 10, 40].map(|it| connections(it, false)), [1; 3], "these are thin links");
+    assert!(connections(0, true) == 1 && connections(40, true) >= 32);
 }
 
 #[test]
@@ -864,13 +869,13 @@ fn a_leaf_knows_whether_its_window_or_its_peer_holds_it_back() {
 
 #[test]
 fn a_leaf_leaves_a_stopping_peer_and_returns_only_once_the_next_has_prepared() {
-    let (mut reader, prepare) =
-        (Reader::new(3, Role::Copy, &[1; 2]), ToPeer::Prepare { cap: LEAF });
+    let mut reader = Reader::new(3, Role::Copy, &[1; 2]);
+    let prepare = vec![ToPeer::Homes { cap: LEAF, homes: 2 }, ToPeer::Prepare { cap: LEAF }];
     reader.offer(500, 100);
     let stopping = reader.peers[0].connections[0];
     reader.scheduler.on_leaving(stopping, reader.now());
     reader.step();
-    assert_eq!(reader.peers[1].hints, std::slice::from_ref(&prepare), "before the next read");
+    assert_eq!(reader.peers[1].hints, prepare, "before the next read");
     reader.offer(300, 100);
     assert_eq!((reader.requests(), reader.peers[0].hints.len()), (vec![8, 0], 0));
 
@@ -882,7 +887,7 @@ fn a_leaf_leaves_a_stopping_peer_and_returns_only_once_the_next_has_prepared() {
     reader.peers[0].hints.clear();
     reader.scheduler.on_closed(stopping, true, reader.now());
     reader.offer(500, 100);
-    assert_eq!((reader.requests(), &reader.peers[0].hints), (vec![8, 8], &vec![prepare]));
+    assert_eq!((reader.requests(), &reader.peers[0].hints), (vec![8, 8], &prepare));
     reader.scheduler.on_prepared(reader.peers[0].connections[1], LEAF, 4);
     reader.offer(300, 100);
     assert_eq!((reader.requests(), reader.late(0, 5)), (vec![11, 8], 0));

@@ -73,6 +73,7 @@ pub struct FrameWriter {
     buffer: Vec<u8>,
     written: usize,
     sent: Progress,
+    gauge: Gauge,
 }
 
 impl Connection {
@@ -100,6 +101,12 @@ impl Connection {
 
     pub(crate) fn gauged_by(mut self, gauge: Gauge) -> Self {
         self.reader.gauge = gauge;
+        self
+    }
+
+    /// For an accepted connection, whose reading of the distance would be false.
+    pub(crate) fn sending_by(mut self, gauge: Gauge) -> Self {
+        self.writer.gauge = gauge;
         self
     }
 
@@ -248,9 +255,25 @@ impl FrameReader {
 }
 
 impl FrameWriter {
+    /// Whether only random loss keeps an accepted connection from another site slow.
+    pub fn is_held_by_loss(&self) -> bool {
+        self.gauge.is_held_by_loss()
+    }
+
+    /// Spreads out what an accepted connection sends to another machine, at so many bytes a second.
+    pub fn limit_rate(&self, bytes: Option<u32>) {
+        self.gauge.limit_rate(bytes);
+    }
+
     /// Writes frames to `stream`.
     pub fn new(stream: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), buffer: Vec::new(), written: 0, sent: Progress::default() }
+        Self {
+            stream: Box::new(stream),
+            buffer: Vec::new(),
+            written: 0,
+            sent: Progress::default(),
+            gauge: Gauge::None,
+        }
     }
 
     /// Rises whenever the network takes bytes, even part of a frame.

@@ -30,6 +30,8 @@ struct LongLink {
     is_asking: bool,
     /// A request has waited for the link's rate since the last answer.
     is_binding: bool,
+    /// The latest request was for a far source.
+    is_in_use: bool,
 }
 
 impl CopyPace {
@@ -46,6 +48,7 @@ impl CopyPace {
         is_far: impl Fn() -> bool,
     ) {
         if self.limit.is_none() && !is_far() {
+            self.link.lock().is_in_use = false;
             return;
         }
         let mut next_at = self.next_at.lock().await;
@@ -56,13 +59,25 @@ impl CopyPace {
             sleep_until(due).await;
         }
         let long = is_far().then(|| self.long_rate(group, due > now));
+        self.link.lock().is_in_use = long.is_some();
         let rate = long.into_iter().chain(self.limit.map(|it| it as f64)).reduce(f64::min);
         *next_at = rate.map(|rate| due + Duration::from_secs_f64(bytes as f64 / rate));
     }
 
-    /// A block has come, which was asked for at `asked`.
-    pub(super) fn on_block(&self, asked: Instant) {
-        self.link.lock().yielding.on_block(asked.elapsed());
+    /// The rate at which a far source should send each reply. At its own, a block would be a queue.
+    pub(crate) fn spread(&self) -> Option<u32> {
+        let link = self.link.lock();
+        link.is_in_use
+            .then(|| (link.yielding.rate * knob("SPREAD", 1.1)) as u32)
+            .filter(|it| *it > 0)
+    }
+
+    /// A block of so many `bytes` has come, which was asked for at `asked`. Its spreading is no queue.
+    pub(super) fn on_block(&self, asked: Instant, bytes: u64) {
+        let spread =
+            self.spread().map_or(0.0, |rate| knob("SUB", 1.0) * bytes as f64 / f64::from(rate));
+        let took = asked.elapsed().saturating_sub(Duration::from_secs_f64(spread));
+        self.link.lock().yielding.on_block(took);
     }
 
     /// Gives the link's rate, and times a question to the grantors if one is due.
@@ -91,4 +106,8 @@ impl CopyPace {
             link.yielding.on_answer(asked.into_std(), Instant::now().into_std(), is_binding);
         }
     }
+}
+
+fn knob(n: &str, d: f64) -> f64 {
+    std::env::var(n).ok().and_then(|it| it.parse().ok()).unwrap_or(d)
 }

@@ -90,11 +90,12 @@ impl Remote for Capability {
         offset: u64,
     ) -> Result<Bytes, Refusal> {
         self.remember_entry(path, entry);
-        self.take_turn(path, entry.size.saturating_sub(offset).min(BLOCK_BYTES)).await;
+        let bytes = entry.size.saturating_sub(offset).min(BLOCK_BYTES);
+        self.take_turn(path, bytes).await;
         let asked = Instant::now();
         let block = Capability::block(self, path, offset).await?;
         if let Some(pace) = &self.pace {
-            pace.on_block(asked);
+            pace.on_block(asked, bytes);
         }
         Ok(block)
     }

@@ -119,6 +119,7 @@ impl Task {
         // A direct connection takes over once the relayed one is owed nothing.
         let (mut shortcut, mut direct) = (pin!(connection.shortcut().fuse()), None);
         let (mut received, mut answers) = (connection.reader.received(), Vec::new());
+        let mut spread = None;
         signal.notify_one();
         loop {
             let Connection { reader, writer, .. } = &mut connection;
@@ -132,7 +133,7 @@ impl Task {
                     if !self.driver.is_awaited.load(Relaxed) {
                         tokio::task::yield_now().await;
                     }
-                    self.send(writer)?
+                    self.send(writer, &mut spread)?
                 }
                 found = &mut shortcut => {
                     direct = found;
@@ -153,7 +154,7 @@ impl Task {
             let is_drained =
                 || is_flushed && !self.driver.with(|it, _| it.has_requests_out(self.id));
             if let Some(direct) = direct.take_if(|_| is_drained()) {
-                (received, connection) = (direct.reader.received(), direct);
+                (received, connection, spread) = (direct.reader.received(), direct, None);
                 self.on_connected(&connection);
                 signal.notify_one();
             }
@@ -164,13 +165,24 @@ impl Task {
         self.driver.with(|it, now| it.check(self.id, now)).map(Instant::from_std)
     }
 
-    /// Returns as [`Self::check`] does.
-    fn send(&self, writer: &mut FrameWriter) -> io::Result<Option<Instant>> {
+    /// `spread` is what the peer was last told. Returns as [`Self::check`] does.
+    fn send(
+        &self,
+        writer: &mut FrameWriter,
+        spread: &mut Option<u32>,
+    ) -> io::Result<Option<Instant>> {
         let mut pushed = Ok(());
         let push = |frame: Frame<'_, Arc<Call>>| {
             let result = match frame {
                 Frame::Message(message) => writer.push(message),
-                Frame::Request(id, call) => writer.push(&self.message(id, &call.request)),
+                Frame::Request(id, call) => {
+                    let wanted = call.request.spread;
+                    let told = match std::mem::replace(spread, wanted) == wanted {
+                        true => Ok(()),
+                        false => writer.push(&ToPeer::Spread(wanted)),
+                    };
+                    told.and_then(|()| writer.push(&self.message(id, &call.request)))
+                }
             };
             pushed = std::mem::replace(&mut pushed, Ok(())).and(result);
         };
@@ -242,6 +254,7 @@ impl Task {
                 now,
             ),
             FromPeer::Stalled { id } => scheduler.on_stalled(self.id, id, now),
+            FromPeer::HeldByLoss => scheduler.on_held_by_loss(self.id, now),
             FromPeer::Leaving => scheduler.on_leaving(self.id, now),
             FromPeer::Prepared { cap, units } => scheduler.on_prepared(self.id, cap, units),
             FromPeer::Closing(refusal) => {

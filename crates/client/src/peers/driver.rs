@@ -53,6 +53,8 @@ pub struct Request {
     /// The number of a following capability's version.
     pub version: Option<u64>,
     pub tag: u64,
+    /// The bytes a second at which a copy wants its reply, so that it makes no queue on a long link.
+    pub spread: Option<u32>,
     pub payer: Option<Weak<dyn Payer>>,
 }
 

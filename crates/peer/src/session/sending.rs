@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use countdown_budget::{Leaf, Unit};
+use countdown_model::read::FromPeer;
 use countdown_model::refill::Terms;
 use tokio::time::{Instant, timeout_at};
 
@@ -41,6 +42,9 @@ pub struct Round {
 impl Session {
     pub(super) async fn flush(&mut self) -> io::Result<()> {
         let mut bytes = self.connection.writer.pending();
+        if bytes >= super::FLUSH_BYTES / 2 && self.connection.writer.is_held_by_loss() {
+            self.connection.writer.push(&FromPeer::HeldByLoss)?;
+        }
         if bytes > 0 {
             // First, so that whoever has a reply finds it counted.
             self.shared.served.add(self.leaving.len());

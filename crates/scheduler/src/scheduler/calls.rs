@@ -188,10 +188,11 @@ impl<R: Clone> Scheduler<R> {
         let lanes = self.leaves.get(&leaf).into_iter().flat_map(|it| &it.lanes);
         let peers = lanes.filter(|it| it.is_visited).map(|it| it.peer);
         let far = peers.clone().filter_map(|it| self.pool[it].round_trip).max().unwrap_or_default();
+        let for_loss: u64 = peers.clone().map(|it| self.pool.bytes_for_loss(it)).sum();
         let in_a_second = peers.map(|it| self.pool.bytes_in(it, MAX_STALL).unwrap_or(32 * MIB));
         let most = MIN_OPEN_BYTES + in_a_second.reduce(u64::saturating_add).unwrap_or(32 * MIB);
         Depth {
-            bytes: (8 * MIB + path_bytes(far)).min(most).min(32 * MIB),
+            bytes: (8 * MIB + path_bytes(far)).min(most).min(32 * MIB).max(for_loss + for_loss / 2),
             // What the path holds at 10,000 reads a second.
             reads: (OPEN_READS + 10 * far.as_millis() as usize).min(limits::READS_IN_FLIGHT),
         }

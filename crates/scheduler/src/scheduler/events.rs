@@ -48,10 +48,16 @@ impl<R: Clone> Scheduler<R> {
     /// same peer may have met the queue of the first.
     pub fn on_distance(&mut self, id: ConnectionId, distance: Duration) {
         let Some(connection) = self.pool.get_mut(id) else { return };
-        connection.distance = Some(distance);
         let is_further = connection.purpose != Purpose::Main;
         let measured = &mut self.pool[id.peer].site.measured;
         *measured = Some(measured.filter(|_| is_further).map_or(distance, |it| it.min(distance)));
+    }
+
+    /// The peer says that only random loss holds the connection back. One at this site is not believed.
+    pub fn on_held_by_loss(&mut self, id: ConnectionId, now: Instant) {
+        if self.pool[id.peer].site.measured > Some(SITE) && !self.pool[id.peer].is_relayed {
+            self.pool.on_held_by_loss(id.peer, now);
+        }
     }
 
     /// Whether some of `peers` are at another site, and none at this one has served lately.

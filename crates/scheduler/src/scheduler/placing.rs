@@ -233,7 +233,8 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
         || gate.open == 0
-        || gate.open_bytes + u64::from(wanted.bytes) <= bytes();
+        || gate.open_bytes + u64::from(wanted.bytes) <= bytes().max(pool.bytes_for_loss(lane.peer));
+    let fits = fits && (!wanted.is_long || gate.open == 0 || pool.takes_long_request(lane.peer));
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
     // A mirror fetches for many readers.
     let pacer = if matches!(wanted.manner, Manner::Fetch(_)) { None } else { Some(&lane.pacer) };

@@ -196,7 +196,8 @@ impl Tls {
             let _there = runtime.enter();
             tcp = TcpStream::from_std(tcp.into_std()?)?;
         }
-        self.accept_over(tuned(tcp)?).await
+        let gauge = Gauge::of(&tcp);
+        Ok(self.accept_over(tuned(tcp)?).await?.sending_by(gauge))
     }
 
     async fn connect(
