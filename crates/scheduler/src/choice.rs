@@ -67,9 +67,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         let would_leave = unable > 0
             && nearest_ready < Duration::MAX
             && is_further(nearest_ready, nearest_unable);
-        let doubted_since = (unable >= WITNESSES
-            || would_leave && std::env::var_os("NO_DOUBT").is_none())
-        .then_some(since);
+        let doubted_since = (unable >= WITNESSES || would_leave).then_some(since);
         let (nearest_site, max_distance) = (None, None);
         let mut choice = Self {
             pool,
@@ -118,11 +116,7 @@ impl<'a, R, P> Choice<'a, R, P> {
     /// Where a group spans sites, full copies that are as prompt as `soonest` take turns. A home with few
     /// reads has no reserve, and could not help out while the loss of a site makes checks slower.
     fn in_turn(&self, soonest: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
-        if self.nearest_site.is_none()
-            || first.role != Role::Copy
-            || self.read.wanted.is_long
-            || std::env::var_os("NO_TURN").is_some()
-        {
+        if self.nearest_site.is_none() || first.role != Role::Copy || self.read.wanted.is_long {
             return None;
         }
         let limit = self.wait_at_home(soonest) + MIN_GAIN / 8;

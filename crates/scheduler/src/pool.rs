@@ -267,7 +267,7 @@ impl<R> Pool<R> {
         // Short reads may have the main one to themselves.
         let has_others = self.up(id).count() > 1 && peer.short_at.is_some();
         let mut open = self.up(id).filter(|it| it.purpose != Purpose::Main || !has_others);
-        open.any(|it| it.long_bytes() < room) || std::env::var_os("NO_ROOM").is_some()
+        open.any(|it| it.long_bytes() < room)
     }
 
     pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {

@@ -75,12 +75,7 @@ impl Yielding {
         let queued = self.answers.queued();
         let shows_last_cut = self.paused_until.is_none_or(|at| asked >= at + self.answers.least);
         if queued.min(self.blocks.queued()) <= self.tolerated {
-            self.rate *= if is_binding {
-                [GROWTH[0], std::env::var("GROW").map_or(GROWTH[1], |it| it.parse().unwrap())]
-                    [usize::from(self.was_cut)]
-            } else {
-                1.0
-            };
+            self.rate *= if is_binding { GROWTH[usize::from(self.was_cut)] } else { 1.0 };
             self.peak = self.peak.max(self.rate);
         } else if shows_last_cut {
             (self.rate, self.was_cut) = (self.rate * CUT, true);

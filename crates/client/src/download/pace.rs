@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep_until};
 /// Timers are coarse, so a request may make up for being this late.
 const SLACK: Duration = Duration::from_millis(4);
 
+/// Replies leave this much faster than they are asked for, which covers their headers.
+const SPREAD: f64 = 1.1;
+
 /// Shared by all the copies of one mirror.
 #[derive(Default)]
 pub struct CopyPace {
@@ -67,15 +70,12 @@ impl CopyPace {
     /// The rate at which a far source should send each reply. At its own, a block would be a queue.
     pub(crate) fn spread(&self) -> Option<u32> {
         let link = self.link.lock();
-        link.is_in_use
-            .then(|| (link.yielding.rate * knob("SPREAD", 1.1)) as u32)
-            .filter(|it| *it > 0)
+        link.is_in_use.then(|| (link.yielding.rate * SPREAD) as u32)
     }
 
     /// A block of so many `bytes` has come, which was asked for at `asked`. Its spreading is no queue.
     pub(super) fn on_block(&self, asked: Instant, bytes: u64) {
-        let spread =
-            self.spread().map_or(0.0, |rate| knob("SUB", 1.0) * bytes as f64 / f64::from(rate));
+        let spread = self.spread().map_or(0.0, |rate| bytes as f64 / f64::from(rate));
         let took = asked.elapsed().saturating_sub(Duration::from_secs_f64(spread));
         self.link.lock().yielding.on_block(took);
     }
@@ -106,8 +106,4 @@ impl CopyPace {
             link.yielding.on_answer(asked.into_std(), Instant::now().into_std(), is_binding);
         }
     }
-}
-
-fn knob(n: &str, d: f64) -> f64 {
-    std::env::var(n).ok().and_then(|it| it.parse().ok()).unwrap_or(d)
 }
