@@ -32,7 +32,7 @@ To forfeit always would bring back [a bug](bugs/clean-stop-in-an-outage-forfeits
 
 ## Results
 
-RESULTS
+In single runs of debug builds on a busy machine, late reads went from 95 to 1 with the grantors 150 ms away. With the readers 80 ms away, late short reads went from 10 to 0.
 
 `Prepare` first asked for 4 units, or 16 for a busy leaf, as announced reads. Those earn no stock, so the line ran dry once they were spent, and four reads were still late at 150 ms. It now starts a stay, as the grantor's word of a coming reader does.
 

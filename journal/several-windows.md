@@ -37,7 +37,7 @@ These three were reasoned, and not timed apart.
 
 ## Results
 
-RESULTS
+One run of a debug build on a busy machine, at 800 reads a second, 150 ms and one mirror: four windows kept up after 3.5 s, and eight after 1.7 s. The p99 was then 5 to 6 ms.
 
 ## Costs
 
