@@ -15,3 +15,4 @@ pub(crate) mod quotas;
 pub(crate) mod rights;
 pub(crate) mod team_rights;
 pub(crate) mod usage;
+pub(crate) mod windows;

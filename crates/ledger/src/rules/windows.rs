@@ -1,0 +1,41 @@
+//! How many windows a capability may be read through, and which of its children are those.
+
+use countdown_tables::Slot;
+
+use crate::state::Ledger;
+
+impl Ledger {
+    /// Its own window counts. What a team's capability allows, it allows each member.
+    pub(crate) fn windows_allowed(&self, slot: Slot) -> u32 {
+        self.allowed_windows.0.get(&self.drawn_from(slot).unwrap_or(slot)).copied().unwrap_or(1)
+    }
+
+    /// The live children that are windows of `leaf`.
+    pub(crate) fn further_windows_of(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
+        let all = self.further_windows.range((leaf, 0)..=(leaf, Slot::MAX));
+        all.map(|(_, window)| *window).filter(|it| !self.caps.is_revoked(*it))
+    }
+
+    /// The capability that `slot` is a further window of.
+    pub(crate) fn widened_by(&self, slot: Slot) -> Option<Slot> {
+        self.caps[slot].parent.filter(|parent| self.further_windows.contains(&(*parent, slot)))
+    }
+
+    /// For a record that is being collected.
+    pub(crate) fn forget_windows(&mut self, slot: Slot) {
+        self.allowed_windows.0.remove(&slot);
+        if let Some(parent) = self.caps[slot].parent {
+            self.further_windows.remove(&(parent, slot));
+        }
+    }
+
+    pub(crate) fn windows_are_sound(&self) -> bool {
+        let is_child = |&(leaf, window): &(Slot, Slot)| {
+            self.caps.get(window).is_some_and(|it| {
+                it.parent == Some(leaf) && it.pooled && it.holder == self.caps[leaf].holder
+            })
+        };
+        self.further_windows.iter().all(is_child)
+            && self.allowed_windows.0.keys().all(|it| self.caps.get(*it).is_some())
+    }
+}
