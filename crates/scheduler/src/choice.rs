@@ -109,22 +109,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         let mut homes = self.homes(first, most_homes);
         homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
         let home = self.soonest_of(&homes)?;
-        let home = self.in_turn(home, first, &homes).unwrap_or(home);
         Some((self.quicker_than(home, first, &homes).unwrap_or(home), homes))
-    }
-
-    /// Where a group spans sites, full copies that are as prompt as `soonest` take turns. A home with few
-    /// reads has no reserve, and could not help out while the loss of a site makes checks slower.
-    fn in_turn(&self, soonest: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
-        if self.nearest_site.is_none() || first.role != Role::Copy || self.read.wanted.is_long {
-            return None;
-        }
-        let limit = self.wait_at_home(soonest) + MIN_GAIN / 8;
-        let usable = self.candidates().filter(|it| homes.contains(&it.peer) && self.is_usable(it));
-        let is_idle = |it: &PeerId| self.lane(*it).is_none_or(|lane| lane.reads() == 0);
-        let prompt = usable.map(|it| it.peer).filter(is_idle);
-        let prompt = prompt.filter(|it| self.wait_at_home(*it) <= limit);
-        prompt.min_by_key(|it| self.lane(*it).and_then(|lane| lane.sent_at))
     }
 
     /// The least bad of the peers that answer, for a read that has no [`Self::best`].
