@@ -32,9 +32,22 @@ To forfeit always would bring back [a bug](bugs/clean-stop-in-an-outage-forfeits
 
 ## Results
 
-In single runs of debug builds on a busy machine, late reads went from 95 to 1 with the grantors 150 ms away. With the readers 80 ms away, late short reads went from 10 to 0.
+Late reads in the three runs of [the second series](sites.md#the-second-series):
+
+| Scenario | Reads | Before | After |
+|---|---|---|---|
+| All nearby | All | 1, 0, 0 | 0, 0, 0 |
+| The grantors 150 ms away | Light | 21, 11, 9 | 0, 0, 0 |
+| | Busy | 14, 94, 81 | 0, 0, 0 |
+| | Long | 9, 4, 6 | 0, 0, 0 |
+| The readers 80 ms away | Light | 2, 0, 0 | 0, 0, 0 |
+| | Busy | 114, 2, 0 | **11**, 0, 0 |
+| | Long | 37, 27, 22 | **30, 32, 28** |
+
+The slowest stop took 0.1 to 0.6 s before, and 0.2 to 0.8 s after.
 
 `Prepare` first asked for 4 units, or 16 for a busy leaf, as announced reads. Those earn no stock, so the line ran dry once they were spent, and four reads were still late at 150 ms. It now starts a stay, as the grantor's word of a coming reader does.
+The simulation's story then still had 1.1% late. The leader gives spare units only to a leaf's home, and that was still the old peer. So the reader now tells the new peer that it is one of two homes.
 
 ## What is left
 

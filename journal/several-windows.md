@@ -37,7 +37,15 @@ These three were reasoned, and not timed apart.
 
 ## Results
 
-One run of a debug build on a busy machine, at 800 reads a second, 150 ms and one mirror: four windows kept up after 3.5 s, and eight after 1.7 s. The p99 was then 5 to 6 ms.
+A job asks for 800 reads a second at 150 ms, beside one mirror. These are the three runs of [the second series](sites.md#the-second-series).
+
+| Windows | Seconds until no read is late (target 2) | p99 from 6 s on, in ms |
+|---|---|---|
+| 1 | Never. 5,154 to 5,255 of 8,000 are refused, each with the cure | |
+| 4 | **4.9, 4.7, 4.0** | 30, 25, 18 |
+| 8 | 1.9, **2.2**, 1.9 | 14, 4, 3 |
+
+Four windows carry about 1,200 a second, so they work off the reads of the first second and a half at only 400 a second. Routes, the command and the first refills take that long. Routes that named the windows would save a later process the command.
 
 ## Costs
 

@@ -61,3 +61,36 @@ Its small cuts were slow to find out that a lasting delay is another's, and left
 What stands in the way is the block. One MiB is 42 ms of this link, which is all the slack that those jobs have, and the sender decides how fast it leaves. A pacing rate on the sender's socket would end the bursts.
 
 A model of the third design fell to 12% of the link where both answers and blocks vary by 50 ms at random. Such a path, as on a mobile network, would copy at about the first rate of 4 MB/s.
+
+## Second designs
+
+These are from [the second series](sites.md#the-second-series), on a machine that was not quiet.
+
+### The sender says what holds it back
+
+The reader had guessed at loss from its pace and its handshakes, and two slow handshakes ended its growth for good. The sender's kernel knows. A peer that must use CUBIC or Reno now sends `HeldByLoss` behind a long reply if it has resent packets, its round trip is within a quarter of the least, and it has 16 to 511 packets in flight. Each such word adds four connections, up to 32.
+
+That alone still stalled at 1.4 MB/s, with a dozen connections idle. Up to 18 MB of requests had gone to the first connection before any loss, and could not move. So a far connection now gets 2 MiB and two round trips' worth, or one block after that word. The rest wait unsent.
+
+| MB/s without BBR, from 4 to 8 s | `get` | `cat` | `run` | `gateway` |
+|---|---|---|---|---|
+| Before | 4.0, 6.7, 2.3 | 4.8, 6.2, 8.0 | 8.0, 6.6, 8.6 | 8.9, 6.0, 11.0 |
+| The word alone | 0.7, 33, 28 | 25, 19, 17 | 28, 17, 25 | 32, 1.2, 34 |
+| **With the limit** | 30, 33, 31 | 24, 30, 22 | 22, 27, 25 | 34, 34, 33 |
+
+With BBR every tool had 32 to 37 MB/s, and 36 to 37 before. All processes were an ordinary user's, but for `run`: only root could open `/dev/fuse` there. Python and `put` were not timed.
+
+### The source spreads each block
+
+A copy's requests now name its rate, and the source gives a tenth more than that to its socket as `SO_MAX_PACING_RATE`. Any other request on that connection lifts the limit. The copy takes the time of the spreading off each block's delay.
+
+| Design | % late | Copy's % of the link |
+|---|---|---|
+| Before | 1.1, 0, 4.0, 0, 0 | 36, 44, 46, 37, 39 |
+| The new commit with no spreading | 6.6 | 44 |
+| **Spread** | 0, 0.03, 0 | 26, 33, 44 |
+| Spread, with the block's whole time counted | 0, 4.3 | 31, 58 |
+| Spread, growing by 3% | 0.05, 0.6, 0 | 35, 36, 25 |
+
+Seven of the 21 runs did not end within 75 s, and have no figures: one before, two with no spreading, three spread, and one with the whole time counted.
+So the target of 0.1% held in only three runs, and the copy may be slower for it. Its target of 60% was missed by every design, as pauses of the machine look like a queue. This needs a quiet machine.

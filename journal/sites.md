@@ -91,5 +91,47 @@ And the first move did not wait at all, since a fresh `Backoff` gives zero.
 
 - **The loss of the leader's site** makes reads wait 300 to 470 ms at another site. In one trace a light second home had no reserve, and waited for the election. In another the majority went from 40 to 110 ms, and reads waited for checks until the allowances had grown.
   No second design was tried. Keeping a leaf of 200 reads a second at one home would end the first.
-- **Several windows for one job** are not built. Four pooled children do carry 800 reads a second at 150 ms, with waits under 20 ms, but only after 4.3 to 4.8 s. That is the time to work off their start, and it was 4.1 to 4.3 s before.
+- **Several windows for one job** came [later](several-windows.md). Four pooled children do carry 800 reads a second at 150 ms, with waits under 20 ms, but only after 4.3 to 4.8 s. That is the time to work off their start, and it was 4.1 to 4.3 s before.
   One handle that spreads its reads over children must also cover renewals, teams and following.
+
+## The second series
+
+9f2012e1 and the code of "Try other ways to carry copies, loss and a lost site" ran alternately on 32 cores, three times each. That was before [crowds were paced](admission.md). All scenarios ran side by side, as an ordinary user.
+
+**The machine was not quiet.** Its cores waited 385 to 535 s for the host's in each run, and the new commit played ten variants more. So both columns are worse than the first series, and small differences mean nothing.
+
+| Scenario | Figure | Before | After | Target |
+|---|---|---|---|---|
+| `own_mirrors` | % of bytes that cross | 0.06, 0.06, 0.06 | 0.05, 0.05, 0.05 | 1 |
+| `far_cache` | p99 in ms without and with the cache | 25 and 37; 24 and 23; 15 and 19 | 38 and 34; 33 and 44; 22 and 36 | 20 |
+| `cold_caches` | Times that bytes cross, from the publisher | 1.50, 1.07, 1.07 | 1.37, 1.07, 1.07 | 1.3 |
+| | From a full mirror | 3.1, 1.9, 1.6 | 2.7, 2.3, 2.3 | 1.3 |
+| `one_leaf` | % of the limit | 78, 82, 81 | 69, 75, 77, with homes that took turns | 85 |
+| `first_read` | Round trips | 2.4, 1.4, 1.6 | 2.2, 2.0, 2.0 | 2.5 |
+| `far_leader` | Seconds until the lead moves | 3.2, 2.8, 2.8 | 2.8, 3.5, 2.8 | 30 |
+| `site_cut_off` | % late elsewhere | 0, 0, 0 | 0, 0, 0 | 0.5 |
+| Both cuts | Seconds to recover | 0.29 to 0.56 | 0.27 to 0.56 | 1 |
+
+`cold_caches` had 1.07 from a full mirror in the first series. Whether noise or a change since explains 1.6 to 3.1 was not traced.
+[Windows](several-windows.md), [restarts](an-orderly-stop.md), and [copies and loss](sites-long-links.md#second-designs) have their own entries.
+
+### The leader's site, again
+
+The first series missed the bad case. If site `a` is lost, the majority goes from 40 to 110 ms, and some runs have 15 to 19% late. Traces showed three things:
+
+1. Both mirrors of a site say that they cannot get units, which is one fewer than it took to doubt the grantors. The reader then turns to another site, takes its window along, and stays slow for seconds.
+2. One home has nine reads in ten, so the other has no reserve.
+3. Reads begin to wait 0.5 to 0.9 s after the cut. That fits a reserve that runs out before a leader has been elected over 110 ms, but we did not see the reserves themselves.
+
+| Design | % late in each run |
+|---|---|
+| Before | 0, 0, 0, 0.6, 0.9, 2.2, 2.3, 18, 18 |
+| Full copies take turns, against 2 | 0, 0, 2.5, 3.8, 12, 19 |
+| **A whole site that is unable puts the grantors in doubt, against 1** | 0, 0, 0, 0.1, 4.0, 5.0 |
+| Both | 0, 0, 0, 0.02, 1.1, 2.9, 4.5, 11, 15 |
+
+We kept the second, on weak evidence: the runs with both show that it does not end the bad case. The target of 0.5% is still missed. A reserve that outlasts an election at this distance is the next thing to try, and would raise what a crash forfeits.
+
+### In the fault audit
+
+`scripts/fault-audit --sites` sends the audit's packets through the same router. Its two rounds for sites passed all 35 checks with three grantors under CUBIC, and with five under BBR, on 12,777 and 13,708 served reads. Its other rounds have not been played at a distance.
