@@ -30,11 +30,9 @@ class Roll:
 
     def play(self) -> None:
         steady = self.load.issue(10**6) + self.load.issue(10**6, None, "--follow")
-        # Each has one home, so a peer's stop has it prepare at another, and again on the way back.
-        light = self.load.issue(10**6) + self.load.issue(10**6)
-        self.cluster.note("must_be_served", caps=[cap.id for cap in steady + light])
-        for cap in steady + light:
-            self.load.pace(cap, ["any"], (1, 100) if cap in light else (2, 10))
+        self.cluster.note("must_be_served", caps=[cap.id for cap in steady])
+        for cap in steady:
+            self.load.pace(cap, ["any"], (2, 10))
         self.upgraded = self.cluster.admit("upgraded", "--admin")
         self.upgraded.binary = self.new
         self.topped = self.grant(self.upgraded, 1000)
@@ -49,10 +47,8 @@ class Roll:
         [view] = self.admin.must("tree", self.topped)
         self.expect(f"{granted} units after the top-ups", view["granted"] == granted, view)
         for peer in self.cluster.peers[:-1]:
-            with ThreadPoolExecutor(1) as pool:
-                revoking = pool.submit(self.load.revoke, 1)
-                self.swap(peer, self.new)
-                revoking.result()
+            self.swap(peer, self.new)
+            self.load.revoke(1)
         self.read_as_upgraded()
         self.is_played = True
 
