@@ -42,6 +42,8 @@ A request waited 113 µs before it left. The connection's task yields so that ot
 
 **So the gateway has 2.1 times its rate in 0.7, and the mount only 1.5.** What stands in the mount's way is the kernel's read-ahead. The peer sends 2.4 bytes for each wanted one on Linux 6.18, and 2.0 on 7.3, where whole blocks are under 2% of the first 18,000 replies' bytes.
 
+`scripts/bench node` then timed the final code on another such machine, over a link between namespaces. The mount gave 11,337 reads a second (11,158 to 11,365), and 0.7 gave 5,902 (3,402 to 8,119). That is 1.9 times, but only 1.4 times 0.7's best run. A time limit cut that call off before the gateway and `get`, so their figures here are those of the switches.
+
 A mount also kept each part that the kernel had taken. Without that copy it spent 190 µs on a read in place of 219, on the busy machine, and its scattered reads take no memory. The table's rows all have that change. Huge pages by glibc's tunable changed nothing, not even the count of faults.
 
 ## `get` of 100,000 small files
