@@ -15,9 +15,9 @@ Only this design was built. The others were rejected on paper.
 | Where do the bytes wait? | On the portal's disk | Passing them straight on. A receiver wants each file's hash before its first piece, so the page would need BLAKE3 in WebAssembly and would read all files twice. A delivery also lives on one connection, which a closed page would hold open |
 | What is resumed? | Pieces of 1 MiB, each synced before it is marked | The file's length, as in the tus protocol. After a power cut, a length can cover bytes that never reached the disk, and nothing has a hash to catch that. 1 MiB also passes nginx's default limit, and is what a connection may hold in memory already |
 | What bounds the disk? | The link's count. Uploads that nobody is sending make way, and only if the count cannot pay for all | An expiry, which is another timer and drops a paused upload that harms nobody. Refusing the new one: a visitor who gives up at 80% and starts over in another browser would be locked out |
-| Who is sending? | Any open connection whose last request was of that upload | A request under way, which leaves gaps between pieces |
+| Who is sending? | Any open connection whose last request was of that upload. The page keeps one open [for proxies](trying-upgrades-and-uploads.md#uploads) | A request under way, which leaves gaps between pieces |
 | Excluded names | The portal asks the receiver before any byte is sent, and the page asks the visitor | Finding out at the end, after 5 GB, that one `.tmp` refuses the delivery. Leaving them out in silence |
-| A lost last answer | A small note of the delivery stays | Repeating the `put`. That would bring back a folder that the owner has already filed away |
+| A lost last answer | A small note of the delivery stays. Until it is written, the group tells by the delivery's name | Repeating the `put`. That would bring back a folder that the owner has already filed away |
 
 ## Measured
 

@@ -158,6 +158,7 @@ pub(super) async fn send(
         may_revert: *allow_revert,
         message: take.message.as_deref().unwrap_or_default(),
         trim: trim.as_ref(),
+        name: None,
         waits_for_mirrors: *wait,
         progress: Some(&progress),
     };

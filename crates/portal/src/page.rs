@@ -40,6 +40,7 @@ struct UploadHtml<'a> {
     label: String,
     amount_left: String,
     piece_bytes: u64,
+    list_bytes: usize,
 }
 
 #[derive(Template)]
@@ -271,6 +272,7 @@ pub fn upload(view: &CapView, target: &str) -> Response {
             label: words::shown(view.label.as_deref().unwrap_or_default()),
             amount_left: words::amount_left(view),
             piece_bytes: PIECE_BYTES,
+            list_bytes: crate::uploads::LIST_BYTES,
         };
         page.render()
     });

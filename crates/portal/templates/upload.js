@@ -1,8 +1,10 @@
 const $ = (selector) => document.querySelector(selector);
-const { home, piece } = $("main").dataset;
+const { home, piece, list: listBytes } = $("main").dataset;
 const PIECE_BYTES = Number(piece);
 /** As many as a browser opens connections to one host. */
 const AT_ONCE = 6;
+/** The most tabs that keep one of those for `stay`. The pieces need the others. */
+const STAYING_TABS = 3;
 const RETRY_MS = 2000;
 const SHOWN_NAMES = 10;
 const OFFLINE = { title: "The connection is lost", advice: "It goes on by itself.", may_pass: true };
@@ -38,6 +40,8 @@ function size(bytes) {
 
 const counted = (count, word) => `${count.toLocaleString("en")} ${word}${count == 1 ? "" : "s"}`;
 
+const pause = () => new Promise((wake) => setTimeout(wake, RETRY_MS));
+
 /** Repeats a request for as long as its refusal may pass. It throws any other, with its `status`. */
 async function ask(method, query, body) {
   for (;;) {
@@ -53,13 +57,29 @@ async function ask(method, query, body) {
     }
     if (!refusal.may_pass) throw refusal;
     say(refusal.title, refusal.advice);
-    await new Promise((wake) => setTimeout(wake, RETRY_MS));
+    await pause();
+  }
+}
+
+/** Keeps a request open until the `signal`. Behind a proxy, nothing else shows that the page is still here. */
+async function stay(upload, signal) {
+  const hold = async (lock) => {
+    const reply = lock && (await fetch(`${home}?upload=${upload}&stay`, { signal }));
+    // A proxy cuts a silent reply after a while. The next one then follows at once.
+    return reply?.ok && (await reply.text().then(() => false, () => true));
+  };
+  for (let tries = 1; !signal.aborted; tries++) {
+    const turn = navigator.locks.request(`stay-${tries % STAYING_TABS}`, { ifAvailable: true }, hold);
+    if (!(await turn.catch(() => false)) && tries % STAYING_TABS == 0) await pause();
   }
 }
 
 /** Gives the upload's secret. Nothing is left out without a click. */
 async function begin(items) {
   const list = JSON.stringify(items.map(({ path, file }) => [path, file?.size ?? null]));
+  if (new Blob([list]).size > Number(listBytes)) {
+    throw { title: "These are too many files for one upload", advice: "Send them in several parts." };
+  }
   const { upload, unwanted } = await ask("POST", "", list);
   if (upload) return upload;
   const names = unwanted.slice(0, SHOWN_NAMES).map((at) => items[at].path).join(", ");
@@ -109,7 +129,7 @@ async function sendPieces(upload, pieces, missing) {
 }
 
 /** Goes on with an earlier upload only if every name, size and time is the same. */
-async function deliver(items, job) {
+async function deliver(items, job, signal) {
   const facts = items.map(({ path, file }) => [path, file?.size, file?.lastModified]);
   const key = prefix + (await digest(JSON.stringify(facts)));
   job.upload ??= stored((it) => it.getItem(key));
@@ -120,6 +140,7 @@ async function deliver(items, job) {
     stored((it) => it.setItem(key, job.upload));
     state = await ask("GET", `?upload=${job.upload}`);
   }
+  stay(job.upload, signal);
   while (!state.delivered) {
     await sendPieces(job.upload, piecesOf(items), state.missing);
     say("Handing them over…", "Keep this page open.");
@@ -138,9 +159,10 @@ async function send(chosen, job = {}) {
   $("#figures").textContent = "";
   say("Looking at the files…");
   let items = null;
+  const ended = new AbortController();
   try {
     items = (await chosen).sort((one, other) => (one.path < other.path ? -1 : 1));
-    const folder = await deliver(items, job);
+    const folder = await deliver(items, job, ended.signal);
     const files = counted(items.filter((it) => it.file).length, "file");
     say(`Delivered ${files}`, `The link's sender has them in the folder ${folder}.`);
     $("#unfinished").hidden = true;
@@ -149,6 +171,7 @@ async function send(chosen, job = {}) {
     const [words, next] = failure.next || (failure.status && ["Try again", () => send(items, job)]) || [];
     Object.assign($("#go-on"), { hidden: !next, textContent: words, onclick: next });
   }
+  ended.abort();
   $("progress").hidden = true;
   isBusy = $("#drop").hidden = false;
 }

@@ -207,6 +207,87 @@ fn a_page_that_is_opened_again_sends_only_the_missing_pieces() {
 }
 
 #[test]
+fn an_upload_that_was_published_unnoted_is_reported_and_not_delivered_again() {
+    let cluster = receiving();
+    let mut portal = Portal::start(&cluster);
+    let link = portal.link(&format!("{INBOX} 100"));
+    let upload = link.begin(json!([["a", 3]]));
+    assert_eq!(link.add(&upload, 0, b"one"), 200);
+    // This leaves what a kill behind the commit does.
+    let note = spooled(&cluster)[0].join("delivered");
+    fs::create_dir(&note).unwrap();
+    assert_eq!(link.call("POST", &upload, b"").0, 500);
+    fs::remove_dir(note).unwrap();
+    portal.restart(Signal::KILL);
+
+    let folder = arrived(&cluster).pop().unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    let name = folder.file_name().unwrap().to_str();
+    assert_eq!(link.call("POST", &upload, b"").1, json!({"delivered": name}));
+    assert!(arrived(&cluster).is_empty() && spooled(&cluster).is_empty());
+}
+
+#[test]
+fn an_upload_is_not_displaced_while_its_page_is_open_though_no_piece_reaches_the_portal() {
+    let cluster = receiving();
+    let mut portal = Portal::start(&cluster);
+    let link = portal.link(&format!("{INBOX} 20"));
+    write(cluster.path("sent/reel/cut.mov"), noise("cut", 9 * MIB));
+    let browser = open(&cluster, &link);
+    // As a proxy does, while it gathers a slow visitor's pieces.
+    browser.eval(
+        "void ((real) => {
+            window.stays = 0;
+            const gate = new Promise((open) => (window.letPass = open));
+            window.fetch = async (url, options) => {
+                if (url.includes('piece=')) await gate;
+                const reply = await real(url, options);
+                if (url.endsWith('stay') && reply.ok) stays++;
+                return reply;
+            } })(fetch)",
+    );
+    browser.choose("#folder", &cluster.path("sent/reel"));
+    browser.wait_until("stays == 1");
+    // No connection of an earlier request holds it after this.
+    portal.restart(Signal::KILL);
+    browser.wait_until("stays == 2");
+    assert_eq!(link.offer(json!([["other", 10 * MIB]])).0, 403);
+    browser.eval("letPass()");
+    browser.wait_for_text("Delivered 1 file");
+    assert_same_folders(&cluster.path("sent"), &arrived(&cluster)[0]);
+}
+
+#[test]
+fn a_list_of_deep_paths_takes_little_memory_and_the_page_refuses_one_that_is_too_long() {
+    let cluster = receiving();
+    let portal = Portal::start(&cluster);
+    let link = portal.link(&format!("{INBOX} 20"));
+    let peak_kib = || {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", portal.process.pid().as_raw_pid()))
+                .unwrap();
+        let rest = status.split_once("VmHWM:").unwrap().1;
+        rest.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    let before = peak_kib();
+    // The paths of their folders have 360 MB.
+    let deep = (0..100).map(|number| (format!("{number}{}", "/a".repeat(1_900)), 1));
+    assert_eq!(link.offer(json!(Vec::from_iter(deep))).0, 403);
+    assert!(peak_kib() - before < 150 << 10, "from {before} to {} KiB", peak_kib());
+
+    let browser = open(&cluster, &link);
+    browser.eval(
+        "void (() => {
+            const dataTransfer = new DataTransfer();
+            for (let at = 0; at < 7; at++) dataTransfer.items.add(new File([], `${at}`.repeat(1e6)));
+            $('#files').files = dataTransfer.files;
+            $('#files').onchange();
+        })()",
+    );
+    browser.wait_for_text("too many files for one upload");
+}
+
+#[test]
 #[ignore = "it takes 15 GB of disk, and some minutes"]
 fn five_gigabytes_and_five_thousand_files_arrive_through_a_killed_portal() {
     for (files, blocks, block_bytes) in [(5_000, 1, 100_000), (1, 500, 10_000_000)] {

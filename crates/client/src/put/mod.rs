@@ -179,7 +179,16 @@ impl Client {
         options: &Put<'_>,
     ) -> Result<(Delivered, Vec<Part>), Refusal> {
         let mut parts = self.stage_parts(cap, changes, options).await?;
+        // It is committed only once the others are.
+        if let Some(last) = parts.last_mut() {
+            last.name = options.name;
+        }
         Ok((self.commit_parts(cap, &mut parts, options).await?, parts))
+    }
+
+    /// Whether this device's delivery with that [`Put::name`] is published. If not, it never will be.
+    pub async fn settle_delivery(&self, name: DeliveryName) -> Result<bool, Refusal> {
+        settle_delivery(self.group(), name).await
     }
 
     async fn stage_parts(

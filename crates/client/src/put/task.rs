@@ -19,6 +19,9 @@ pub struct Put<'a> {
     /// The same version deletes those of these frames that the capability covers and the delivery lacks.
     /// If one cannot be deleted, nothing is published.
     pub trim: Option<&'a Scope>,
+    /// Store it first, and [`Client::settle_delivery`](crate::Client::settle_delivery) can tell after a kill
+    /// whether all was published. A submission names itself.
+    pub name: Option<countdown_model::writing::DeliveryName>,
     /// Returns only when every mirror has the files too.
     pub waits_for_mirrors: bool,
     /// Gets the bytes of all files once they are hashed, as `(0, all)`, and then each gain as `(more, 0)`.

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `POST`, with `[[PATH, SIZE], ...]` | Begins one, and gives its secret |
 //! | `GET ?upload=SECRET` | Lists its missing pieces |
+//! | `GET ?upload=SECRET&stay` | Never ends, and so shows through a proxy that the upload is being sent |
 //! | `PUT ?upload=SECRET&piece=N` | Adds a piece |
 //! | `POST ?upload=SECRET` | Delivers it |
 
@@ -13,6 +14,7 @@ mod spool;
 mod store;
 
 use std::collections::HashSet;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -22,14 +24,15 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use countdown_client::{Client, Put};
+use countdown_client::{Client, Delivered, Put};
 use countdown_model::delivery::{PIECE_BYTES, Replace, Spelled};
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Refusal, SharePath};
+use futures::stream;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use self::plan::{Item, Plan};
+use self::plan::Plan;
 pub use self::store::Upload;
 use self::store::{Store, fault};
 use crate::folder::top;
@@ -40,7 +43,7 @@ use crate::visit::Visit;
 use crate::{page, words};
 
 /// The most in the list of an upload's files. It is what a listing may take of the portal's memory.
-const LIST_BYTES: usize = 6 << 20;
+pub const LIST_BYTES: usize = 6 << 20;
 
 #[derive(Clone)]
 pub struct Uploads {
@@ -83,6 +86,9 @@ impl Uploads {
             (None, _) => Err(Refusal::BadInput("this link only takes uploads".into())),
         };
         Ok(match answer {
+            Ok(_) if option(request, "stay").is_some() => {
+                Body::from_stream(stream::pending::<io::Result<Bytes>>()).into_response()
+            }
             Ok(answer) => Json(answer).into_response(),
             Err(refusal) => {
                 words::log_upload(view.id, &refusal);
@@ -94,9 +100,10 @@ impl Uploads {
     async fn begin(&self, visit: &Visit, link: &Link, body: Body) -> Result<Value, Refusal> {
         let view = link.status.known().await?;
         let _room = link.room.for_a_listing(&view.terms.scope).await?;
-        let items: Vec<Item> = serde_json::from_slice(&read(body, LIST_BYTES).await?)
-            .map_err(|error| Refusal::BadInput(format!("the list of files is wrong: {error}")))?;
-        let plan = Plan::new(new_folder(&view)?, items)?;
+        let (list, folder) = (read(body, LIST_BYTES).await?, new_folder(&view)?);
+        let wrong = |error| Refusal::BadInput(format!("the list of files is wrong: {error}"));
+        let plan = move || Plan::new(folder, serde_json::from_slice(&list).map_err(wrong)?);
+        let plan = blocking(plan).await?;
         let view = Arc::new(self.client.link(link.secret_hash).await?);
         let unwanted = self.unwanted(&view, &plan).await?;
         if !unwanted.is_empty() {
@@ -107,7 +114,9 @@ impl Uploads {
         visit.upload.lock().take();
         let secret = format!("{:032x}", rand::random::<u128>());
         let (store, folder) = (self.store.clone(), self.store.folder_of(link.secret_hash, &secret));
-        let upload = blocking(move || store.add(&folder, plan, view.reads_left)).await?;
+        let add =
+            move || store.add(&folder, plan, view.reads_left, store.free_bytes().map_err(fault)?);
+        let upload = blocking(add).await?;
         visit.upload.lock().replace(upload);
         Ok(json!({"upload": secret}))
     }
@@ -180,23 +189,45 @@ impl Uploads {
         if let Some(answer) = early.await? {
             return Ok(answer);
         }
+        if !self.is_published(&upload).await? {
+            // The answer to a commit may have been lost, and its repeat refused.
+            if let Err(refusal) = self.put(&link, &upload).await
+                && !self.is_published(&upload).await?
+            {
+                return Err(refusal);
+            }
+        }
+        let held = upload.clone();
+        blocking(move || held.spool.on_delivered().map_err(fault)).await?;
+        Ok(json!({"delivered": upload.spool.plan.folder.path().name()}))
+    }
+
+    /// Only the group knows whether the last attempt was published, if that was cut short.
+    async fn is_published(&self, upload: &Arc<Upload>) -> Result<bool, Refusal> {
+        let held = upload.clone();
+        match blocking(move || held.spool.last_attempt().map_err(fault)).await? {
+            Some(name) => self.client.settle_delivery(name).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn put(&self, link: &Link, upload: &Arc<Upload>) -> Result<Delivered, Refusal> {
+        let held = upload.clone();
+        let name = Some(blocking(move || held.spool.new_attempt().map_err(fault)).await?);
         let (client, files, to) = (&self.client, &upload.spool.files(), &upload.spool.plan.folder);
         let put = |view: Arc<CapView>| async move {
             let message = &match view.label.as_deref().unwrap_or_default() {
                 "" => "Uploaded through a link".into(),
                 label => format!("Uploaded through the link for {label}"),
             };
-            let options = Put { replace: Replace::Nothing, message, ..Put::default() };
+            let options = Put { replace: Replace::Nothing, message, name, ..Put::default() };
             client.put(view.id, files, to, options).await
         };
         // The receiver's words are for the operator, as they may name what the share holds.
         link.through_renewals(put).await.map_err(|refusal| match refusal {
             Refusal::BadInput(why) => Refusal::LocalFault(why),
             refusal => refusal,
-        })?;
-        let held = upload.clone();
-        blocking(move || held.spool.on_delivered().map_err(fault)).await?;
-        Ok(json!({"delivered": to.path().name()}))
+        })
     }
 }
 

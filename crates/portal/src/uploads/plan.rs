@@ -1,8 +1,5 @@
 //! What one upload will hold: its names, its pieces and its price.
 
-use std::collections::BTreeMap;
-use std::iter::successors;
-
 use countdown_model::delivery::{PIECE_BYTES, Spelled, require_writable};
 use countdown_model::{Refusal, Scope, SharePath};
 use serde::{Deserialize, Serialize};
@@ -33,17 +30,7 @@ pub struct Place<'a> {
 
 impl Plan {
     pub fn new(folder: Spelled, items: Vec<Item>) -> Result<Self, Refusal> {
-        // For each name, whether it is a file.
-        let mut names = BTreeMap::new();
-        for Item(name, size) in &items {
-            let folders = successors(name.path().parent(), SharePath::parent).map(|it| (it, false));
-            for (path, is_file) in folders.chain([(name.path().clone(), size.is_some())]) {
-                if names.insert(path, is_file).is_some_and(|was_file| was_file || is_file) {
-                    let why = format!("`{name}` clashes with another name; rename one of them");
-                    return Err(Refusal::BadInput(why));
-                }
-            }
-        }
+        let names = count_names(&items)?;
         if items.is_empty() || items.iter().any(|it| it.0.path().is_root()) {
             return Err(Refusal::BadInput("there is no file to send".into()));
         }
@@ -52,8 +39,7 @@ impl Plan {
             pieces = pieces.saturating_add(size.unwrap_or(0).div_ceil(PIECE_BYTES));
             pieces
         }));
-        // `names` has the upload's own folder too.
-        let price = pieces.saturating_add(names.len() as u64);
+        let price = pieces.saturating_add(names);
         Ok(Self { folder, items, ends, price })
     }
 
@@ -71,6 +57,10 @@ impl Plan {
         self.ends.last().copied().unwrap_or(0)
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.items.iter().filter_map(|it| it.1).fold(0, u64::saturating_add)
+    }
+
     pub fn place_of(&self, piece: u64) -> Option<Place<'_>> {
         let index = self.ends.partition_point(|end| *end <= piece);
         let Item(name, size) = self.items.get(index)?;
@@ -82,6 +72,26 @@ impl Plan {
             length: (*size)?.min(offset + PIECE_BYTES) - offset,
         })
     }
+}
+
+/// The files and folders that `items` make, with the upload's own folder. It keeps no path of a folder, as
+/// those can take a thousand times the bytes of the list.
+fn count_names(items: &[Item]) -> Result<u64, Refusal> {
+    let mut sorted = Vec::from_iter(items);
+    sorted.sort_by(|one, other| one.0.path().parts().cmp(other.0.path().parts()));
+    let (top, mut names) = (Item(Spelled::default(), None), 1);
+    let mut last = &top;
+    for item in sorted {
+        let (before, path) = (last.0.path(), item.0.path());
+        if (last.1.is_some() && path.is_within(before)) || (item.1.is_some() && path == before) {
+            let why = format!("`{}` clashes with another name; rename one of them", item.0);
+            return Err(Refusal::BadInput(why));
+        }
+        let common = before.parts().zip(path.parts()).take_while(|(one, other)| one == other);
+        names += (path.parts().count() - common.count()) as u64;
+        last = item;
+    }
+    Ok(names)
 }
 
 #[cfg(test)]
@@ -109,6 +119,12 @@ mod tests {
         for [one, other] in [["a", "a"], ["a", "a/b"], ["a/b", "a"], ["\u{e9}", "e\u{301}"]] {
             assert!(plan(&[(one, Some(1)), (other, Some(1))]).is_err(), "{one} {other}");
         }
+        assert!(plan(&[("a", Some(1)), ("a.b", Some(1)), ("a/b", Some(1))]).is_err());
+        assert!(plan(&[("a", None), ("a", Some(1))]).is_err());
+        assert_eq!(
+            plan(&[("a/b", None), ("a.b", None), ("a", None), ("a", None)]).unwrap().price,
+            4
+        );
         assert!(plan(&[]).is_err() && plan(&[("", None)]).is_err());
     }
 }

@@ -5,7 +5,11 @@
 //! | `plan.json` | The [`Plan`]. It is written last, so a folder without one is rubbish |
 //! | `files/` | What will be delivered |
 //! | `pieces` | A byte for each piece, which is set once that piece is synced |
-//! | `delivered` | The name of its folder in the share. The others are then deleted |
+//! | `attempt` | The name under which it was last handed to the receiver, or zeros |
+//! | `undelivered` | The name of its folder in the share |
+//! | `delivered` | That file, renamed. The others are then deleted |
+//!
+//! A delivery makes no file here, so it frees a full disk too.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -14,12 +18,15 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use countdown_host::files;
+use countdown_model::writing::DeliveryName;
 
 use super::plan::{Item, Place, Plan};
 
 const PLAN: &str = "plan.json";
 const FILES: &str = "files";
 const PIECES: &str = "pieces";
+const ATTEMPT: &str = "attempt";
+const UNDELIVERED: &str = "undelivered";
 const DELIVERED: &str = "delivered";
 
 pub struct Spool {
@@ -36,17 +43,14 @@ impl Spool {
 
     fn lay_out(&self) -> io::Result<()> {
         files::private_folder(&self.folder)?;
-        let disk = rustix::fs::statvfs(&self.folder)?;
-        let bytes = self.plan.items.iter().filter_map(|it| it.1).fold(0, u64::saturating_add);
-        if bytes > disk.f_bavail.saturating_mul(disk.f_frsize) {
-            return Err(ErrorKind::StorageFull.into());
-        }
         for Item(name, size) in &self.plan.items {
             let path = self.files().join(name.text());
             fs::create_dir_all(path.parent().filter(|_| size.is_some()).unwrap_or(&path))?;
             size.map(|_| File::create_new(&path)).transpose()?;
         }
         File::create_new(self.folder.join(PIECES))?.set_len(self.plan.pieces())?;
+        files::replace(&self.folder.join(ATTEMPT), &[0; 8])?;
+        files::replace(&self.folder.join(UNDELIVERED), self.plan.folder.path().name().as_bytes())?;
         files::replace(&self.folder.join(PLAN), &serde_json::to_vec(&self.plan)?)
     }
 
@@ -78,6 +82,24 @@ impl Spool {
         Ok((0..self.plan.pieces()).filter(is_missing).collect())
     }
 
+    pub fn missing_bytes(&self) -> io::Result<u64> {
+        let places = self.missing()?.into_iter().filter_map(|it| self.plan.place_of(it));
+        Ok(places.map(|it| it.length).sum())
+    }
+
+    pub fn last_attempt(&self) -> io::Result<Option<DeliveryName>> {
+        let mut bytes = [0; 8];
+        File::open(self.folder.join(ATTEMPT))?.read_exact_at(&mut bytes, 0)?;
+        Ok((bytes != [0; 8]).then(|| DeliveryName(u64::from_le_bytes(bytes))))
+    }
+
+    pub fn new_attempt(&self) -> io::Result<DeliveryName> {
+        let name: u64 = rand::random_range(1..=u64::MAX);
+        let file = File::options().write(true).open(self.folder.join(ATTEMPT))?;
+        file.write_all_at(&name.to_le_bytes(), 0)?;
+        file.sync_data().map(|()| DeliveryName(name))
+    }
+
     /// Whether every item is there with its size. A power cut may have taken some names.
     pub fn is_whole(&self) -> bool {
         self.plan.items.iter().all(|Item(name, size)| {
@@ -91,7 +113,8 @@ impl Spool {
     }
 
     pub fn on_delivered(&self) -> io::Result<()> {
-        files::replace(&self.folder.join(DELIVERED), self.plan.folder.path().name().as_bytes())?;
+        fs::rename(self.folder.join(UNDELIVERED), self.folder.join(DELIVERED))?;
+        File::open(&self.folder)?.sync_all()?;
         clear(&self.folder)
     }
 }
@@ -107,8 +130,9 @@ pub fn clear(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         done => done,
     };
-    gone(fs::remove_file(folder.join(PLAN)))?;
-    gone(fs::remove_file(folder.join(PIECES)))?;
+    for name in [PLAN, PIECES, ATTEMPT, UNDELIVERED] {
+        gone(fs::remove_file(folder.join(name)))?;
+    }
     gone(fs::remove_dir_all(folder.join(FILES)))?;
     _ = fs::remove_dir(folder);
     Ok(())

@@ -51,10 +51,26 @@ impl Store {
         upload
     }
 
-    /// If the link's `units` cannot pay for all its uploads, those that nobody is sending make way, the
-    /// stalest first.
-    pub fn add(&self, folder: &Path, plan: Plan, units: u64) -> Result<Arc<Upload>, Refusal> {
+    /// The free bytes of its disk.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        countdown_host::files::private_folder(&self.folder)?;
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// If the link's `units` or the `free` bytes are too few for all its uploads, those that nobody is
+    /// sending make way, the stalest first. None does for an upload that is refused.
+    pub fn add(
+        &self,
+        folder: &Path,
+        plan: Plan,
+        units: u64,
+        free: u64,
+    ) -> Result<Arc<Upload>, Refusal> {
         let _changing = self.changing.lock();
+        let held = Vec::from_iter(self.in_use.lock().values().filter_map(Weak::upgrade));
+        let awaited = held.into_iter().map(|it| it.spool.missing_bytes().unwrap_or(0));
+        let needed_bytes = awaited.fold(plan.bytes(), u64::saturating_add);
         let (mut needed, mut idle) = (plan.price, Vec::new());
         for other in folders_in(folder.parent().unwrap_or(folder)) {
             match self.open(&other) {
@@ -62,16 +78,23 @@ impl Store {
                 // It is being paid for already.
                 Ok(upload) if upload.turn.try_lock().is_err() => {}
                 Ok(upload) if Arc::strong_count(&upload) > 1 => needed += upload.spool.plan.price,
-                Ok(it) => idle.push((it.spool.last_written().ok(), it.spool.plan.price, other)),
+                Ok(upload) => {
+                    let plan = &upload.spool.plan;
+                    let bytes = upload.spool.missing_bytes().map_or(0, |it| plan.bytes() - it);
+                    idle.push((upload.spool.last_written().ok(), plan.price, bytes, other));
+                }
                 Err(error) if error.kind() == ErrorKind::NotFound => _ = spool::clear(&other),
                 Err(error) => return Err(fault(error)),
             }
         }
-        let mut spare = units.checked_sub(needed).ok_or(Refusal::Exhausted)?;
+        let mut spare_units = units.checked_sub(needed).ok_or(Refusal::Exhausted)?;
+        let most_free = idle.iter().map(|(_, _, bytes, _)| *bytes).fold(free, u64::saturating_add);
+        let full = || fault(ErrorKind::StorageFull.into());
+        let mut spare_bytes = most_free.checked_sub(needed_bytes).ok_or_else(full)?;
         idle.sort();
-        for (_, price, other) in idle.into_iter().rev() {
-            match spare.checked_sub(price) {
-                Some(rest) => spare = rest,
+        for (_, price, bytes, other) in idle.into_iter().rev() {
+            match spare_units.checked_sub(price).zip(spare_bytes.checked_sub(bytes)) {
+                Some(rest) => (spare_units, spare_bytes) = rest,
                 None => spool::clear(&other).map_err(fault)?,
             }
         }
@@ -99,5 +122,37 @@ pub fn fault(error: io::Error) -> Refusal {
         ErrorKind::NotFound => Refusal::NoSuchPath(Default::default()),
         ErrorKind::InvalidFilename => Refusal::BadInput("a path is too long".into()),
         _ => Refusal::LocalFault(format!("cannot keep an upload in the portal's home: {error}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::Outcome;
+
+    use super::super::plan::Item;
+    use super::*;
+
+    #[test]
+    fn a_small_disk_goes_to_the_uploads_that_are_being_sent() {
+        let disk = tempfile::tempdir().unwrap();
+        let store = Store::new(disk.path().into());
+        let add = |name: &str, size, free| {
+            let items = vec![Item("a".parse().unwrap(), Some(size))];
+            let plan = Plan::new("inbox/one".parse().unwrap(), items).unwrap();
+            store.add(&disk.path().join(name), plan, 1_000, free).map_err(|it| it.outcome())
+        };
+        let is_kept = || store.open(&disk.path().join("link/first")).is_ok();
+        let first = add("link/first", 60, 100).unwrap();
+        // Otherwise each would fill half of the disk, and neither could end.
+        for second in ["link/second", "other/second"] {
+            assert_eq!(add(second, 60, 100).err(), Some(Outcome::LocalFault));
+        }
+        first.spool.write(0, &first.spool.plan.place_of(0).unwrap(), &[1; 60]).unwrap();
+        assert!(add("link/second", 60, 40).is_err());
+        drop(first);
+        assert!(
+            add("link/small", 40, 40).is_ok() && add("link/huge", 101, 40).is_err() && is_kept()
+        );
+        assert!(add("link/again", 60, 40).is_ok() && !is_kept());
     }
 }
