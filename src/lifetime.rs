@@ -1,10 +1,11 @@
-//! What ends a command that runs until it is stopped: a signal, a restore, or its device's removal.
+//! What ends a command that runs until it is stopped: a signal, a restore, its device's removal, or a group
+//! that requires a later release.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use countdown_model::query::Query;
-use countdown_model::{GroupId, Refusal};
+use countdown_model::{GroupId, Refusal, Release};
 use countdown_wire::{Group, Home};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -33,7 +34,22 @@ impl Lifetime {
     /// Also ends once the device is removed. A peer, a relay and a reader need not ask, as their own
     /// traffic with the grantors tells them.
     pub fn while_member_of(self, group: &Group) -> Self {
-        self.or(removal(group.clone()))
+        self.or(removal(group.clone())).while_new_enough_for(group)
+    }
+
+    /// Also ends once the group requires a later release. The grantors say that unasked.
+    pub fn while_new_enough_for(self, group: &Group) -> Self {
+        let mut required = group.required_release();
+        self.or(async move {
+            loop {
+                if let Err(too_old) = Release::THIS.meets(*required.borrow_and_update()) {
+                    return too_old;
+                }
+                if required.changed().await.is_err() {
+                    return std::future::pending().await;
+                }
+            }
+        })
     }
 
     /// Completes when the command must end, with the refusal that it must exit with, if any.
@@ -88,8 +104,10 @@ async fn group_replaced(home: Home, mut first: Option<GroupId>) -> Refusal {
 async fn removal(group: Group) -> Refusal {
     loop {
         sleep(REMOVAL_POLL).await;
-        if let Err(removed @ Refusal::Removed) = group.query(Query::Myself).await {
-            return removed;
+        if let Err(cause @ (Refusal::Removed | Refusal::Incompatible(_))) =
+            group.query(Query::Myself).await
+        {
+            return cause;
         }
     }
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
+use countdown_client::{
+    Capability, Client, Existing, Extras, Inventory, KeptCopy, Progress, Updated,
+};
 use countdown_content::RECORD_FOLDER;
 use countdown_model::{Backoff, Outcome, Refusal, Scope, SharePath, escape};
 use countdown_publishing::Record;
@@ -61,7 +63,8 @@ impl Get {
             self.dest = std::path::absolute(&self.dest)?;
             return self.watch(context, &asked).await;
         }
-        let (capability, mut copy, inventory) = self.prepare(context, &asked).await?;
+        let (capability, mut copy, inventory) =
+            self.prepare(context, &context.client()?, &asked).await?;
         if self.dry_run {
             inventory.unlisted.clone().map_or(Ok(()), Err)?;
             let doomed = if self.delete { copy.doomed(&capability).await? } else { Vec::new() };
@@ -131,7 +134,11 @@ impl Get {
         let (lifetime, mut backoff) = (Lifetime::begin(&context.home)?, RETRY);
         let start = async {
             loop {
-                match self.prepare(context, asked).await {
+                let prepare = async {
+                    let client = context.client()?;
+                    Ok((self.prepare(context, &client, asked).await?, client))
+                };
+                match prepare.await {
                     Err(error) if !is_final(&error) => {
                         context.out.note(format_args!("the watch cannot start yet: {error:#}"));
                         sleep(backoff.next_delay()).await;
@@ -140,10 +147,11 @@ impl Get {
                 }
             }
         };
-        let (version, copy, _) = tokio::select! {
+        let ((version, copy, _), client) = tokio::select! {
             ended = lifetime.ended() => return ended,
             started = start => started?,
         };
+        let lifetime = lifetime.while_new_enough_for(client.group());
         watch(copy, &self.dest, version, lifetime.over(), context.out).await?;
         lifetime.outcome()
     }
@@ -152,10 +160,10 @@ impl Get {
     async fn prepare(
         &self,
         context: &Context,
+        client: &Client,
         asked: &Selection,
     ) -> Result<(Capability, KeptCopy, Inventory)> {
-        let client = context.client()?;
-        let capability = context.naming(&client).reader_of(&self.cap, asked.scope.as_ref()).await?;
+        let capability = context.naming(client).reader_of(&self.cap, asked.scope.as_ref()).await?;
         let capability = capability.fixed().await?;
         if self.watch && capability.version().is_none() {
             let why = "this capability is pinned to one version, so --watch would see no other; ask for one that is granted with --follow";
@@ -197,7 +205,7 @@ impl Get {
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;
-            let runtime = tokio::runtime::Handle::current();
+            let (client, runtime) = (client.clone(), tokio::runtime::Handle::current());
             copy = copy.of_a_publisher(library.is_dir()).sparing(move || {
                 served::files_in(&dest, &library, (&client, &runtime), share)
                     .map_err(io::Error::other)

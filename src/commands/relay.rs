@@ -33,6 +33,7 @@ impl Relay {
     pub async fn run(self, context: &Context) -> Result<()> {
         let lifetime = Lifetime::begin(&context.home)?;
         let group = context.group()?;
+        let lifetime = lifetime.while_new_enough_for(&group);
         let given = self.listen.map(|listen| Listening { listen, advertise: self.advertise });
         let Some(listening) =
             given.map(Ok).or_else(|| context.home.load(daemon::RELAY_FILE).transpose())

@@ -47,7 +47,8 @@ pub struct Heading {
 
 impl Backup {
     /// The bytes of a backup file that has all that the group acknowledged before this call. For
-    /// administrators. They are checked as a restore would check them.
+    /// administrators. They are checked as a restore would check them, or by their hash alone if
+    /// the grantors have a later format.
     pub async fn take(group: &Group) -> Result<(Heading, Vec<u8>), Refusal> {
         group.query(Query::Myself).await?;
         let (roster, mut last) = (group.roster(), Refusal::NoMajority);
@@ -58,7 +59,14 @@ impl Backup {
                 silence = falls_silent(group, member) => Err(silence),
             };
             match fetched {
-                Ok(file) => return Ok((decode_file(io::Cursor::new(&file))?.0, file)),
+                Ok(file) => {
+                    return match decode_file(io::Cursor::new(&file))? {
+                        (_, Err(why)) if why.kind() != io::ErrorKind::Unsupported => {
+                            Err(unreadable(why))
+                        }
+                        (heading, _) => Ok((heading, file)),
+                    };
+                }
                 Err(refusal) if refusal.outcome() == Outcome::Unavailable => last = refusal,
                 Err(refusal) => return Err(refusal),
             }
@@ -74,6 +82,7 @@ impl Backup {
     /// Reads what [`Self::take`] gave.
     pub fn from_file(file: impl Read + Seek) -> Result<Self, Refusal> {
         let (heading, ledger) = decode_file(file)?;
+        let ledger = ledger.map_err(unreadable)?;
         Ok(Self { ledger, heading: Some(heading), may_lack_its_end: false })
     }
 
@@ -166,7 +175,7 @@ fn encode_file(heading: Heading, ledger: &Ledger) -> io::Result<Vec<u8>> {
 }
 
 /// Keeps nothing in memory until the hash has shown that the file is a backup.
-fn decode_file(mut file: impl Read + Seek) -> Result<(Heading, Ledger), Refusal> {
+fn decode_file(mut file: impl Read + Seek) -> Result<(Heading, io::Result<Ledger>), Refusal> {
     let mut magic = Vec::new();
     file.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic).map_err(unreadable)?;
     if !Backup::starts(&magic) {
@@ -176,7 +185,7 @@ fn decode_file(mut file: impl Read + Seek) -> Result<(Heading, Ledger), Refusal>
     let whole = whole.ok_or_else(|| unreadable("it is cut short or damaged"))?;
     let rest = whole.strip_prefix(MAGIC).ok_or_else(|| unreadable("a later release wrote it"))?;
     let (heading, snapshot) = decode(rest).map_err(unreadable)?;
-    Ok((heading, Ledger::read_from(snapshot).map_err(unreadable)?))
+    Ok((heading, Ledger::read_from(snapshot)))
 }
 
 /// All but the hash at the end, if that matches.
