@@ -30,13 +30,13 @@ The group then went to the release of `scripts/next-release.py`, by `docs/upgrad
 | After `require`, an old portal ran on, logged nothing, and told viewers "This link is not valid" | Only `serve` ended for that cause | A portal, a relay and both watches exit with 4 |
 | After `require`, an old `get --watch` ran on in silence, and its folder went stale | The same | The same |
 
-A gateway and a mount stay, and refuse each read. The scripted roll had missed all three, as it took no backup, and had no portal or watch.
+A gateway and a mount stay, and refuse each read. The scripted roll had missed all three, as it took no backup, and had no portal or watch. It now has them.
 
 ## Uploads
 
 These ran in headless Chromium, behind nginx with TLS and its default `proxy_pass`. Every delivered folder was compared with its source, and none had a wrong byte.
 
-These held at once: 26 odd names, a path of 3,800 bytes, kills of the portal and the receiver, a renewal, a revocation, a top-up, a count that fits exactly, and a disk that fills and is freed.
+These held at once: 26 odd names, a path of 3,800 bytes, kills of the portal and the receiver, a renewal, a revocation, a top-up, a count that fits exactly, a disk that fills and is freed, and a restore, after which the page says that its link is not valid and the portal deletes the upload.
 
 | Found | Cause | Now |
 |---|---|---|
@@ -47,7 +47,7 @@ These held at once: 26 odd names, a path of 3,800 bytes, kills of the portal and
 | A list of 570 kB took the portal from 75 to 668 MB, under a link of 20 units | The price was found by keeping the path of every folder | It compares sorted neighbours: 66 MB |
 | A list of over 6 MiB got nginx's 502, which the page repeats for ever | The portal hangs up amid the body | The page measures the list first |
 
-Other ways to see who is sending were rejected on paper. A time since the last piece is another timer: six pieces take 50 s at 1 Mbit/s, and a visitor who starts over would be locked out for as long. A WebSocket does not pass a default nginx. The open request takes one of a browser's six connections over HTTP/1.1, so at most three tabs keep one.
+Other ways to see who is sending were rejected on paper. A time since the last piece is another timer: six pieces take 50 s at 1 Mbit/s, and a visitor who starts over would be locked out for as long. A WebSocket does not pass a default nginx. The open request takes one of a browser's six connections over HTTP/1.1, so at most three tabs keep one. Eight tabs at once all delivered.
 
 Reserving the disk with `fallocate` was rejected too. An upload that was abandoned at its first byte would then keep its whole size from other links.
 

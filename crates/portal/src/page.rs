@@ -263,7 +263,7 @@ pub fn refusal_in(
 }
 
 /// The page of a link that takes uploads.
-pub fn upload(view: &CapView, target: &str) -> Response {
+pub fn upload(view: &CapView, target: &str, list_bytes: usize) -> Response {
     let (policy, text) = html(|nonce| {
         let page = UploadHtml {
             nonce,
@@ -272,7 +272,7 @@ pub fn upload(view: &CapView, target: &str) -> Response {
             label: words::shown(view.label.as_deref().unwrap_or_default()),
             amount_left: words::amount_left(view),
             piece_bytes: PIECE_BYTES,
-            list_bytes: crate::uploads::LIST_BYTES,
+            list_bytes,
         };
         page.render()
     });

@@ -43,7 +43,7 @@ use crate::visit::Visit;
 use crate::{page, words};
 
 /// The most in the list of an upload's files. It is what a listing may take of the portal's memory.
-pub const LIST_BYTES: usize = 6 << 20;
+const LIST_BYTES: usize = 6 << 20;
 
 #[derive(Clone)]
 pub struct Uploads {
@@ -79,7 +79,7 @@ impl Uploads {
         let view = link.status.known().await?;
         let answer = match (option(request, "upload"), &request.method) {
             (None, &Method::GET | &Method::HEAD) => {
-                return Ok(page::upload(&*link.status.recent().await?, target));
+                return Ok(page::upload(&*link.status.recent().await?, target, LIST_BYTES));
             }
             (None, &Method::POST) => self.begin(visit, &link, body).await,
             (Some(secret), _) => self.go_on(visit, link, (request, secret), body).await,
