@@ -1,9 +1,10 @@
 //! The answer that says which peers a capability may read from.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::distance::{Bounds, is_further};
 use crate::following::Named;
@@ -26,8 +27,8 @@ pub enum Breadth {
 }
 
 /// Where to read under a capability. Each scope is sent once, however many peers have it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "Packed", try_from = "Packed")]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "Packed")]
 pub struct Routes {
     /// The capability to name to peers. It is the one asked about, or a member's leaf of that.
     pub leaf: CapId,
@@ -90,19 +91,21 @@ pub enum Role {
 
 /// [`Routes`] as they are sent.
 #[derive(Serialize, Deserialize)]
-struct Packed {
+struct Packed<'a> {
     leaf: CapId,
     terms: Terms,
     published_unix_ms: u64,
     named: Option<Named>,
     is_revoked: bool,
     windows: u32,
-    scopes: Vec<Scope>,
-    /// Each has the place of its scope, or `None` for that of the terms.
-    mirrors: Vec<(Name, Endpoint, Option<usize>, Role, Bounds)>,
+    scopes: Vec<Cow<'a, Scope>>,
+    mirrors: Vec<PackedMirror<'a>>,
     complete: bool,
     wider: Option<Breadth>,
 }
+
+/// It has the place of its scope, or `None` for that of the terms.
+type PackedMirror<'a> = (Cow<'a, Name>, Cow<'a, Endpoint>, Option<usize>, Role, Bounds);
 
 impl Routes {
     /// The on-demand mirror that a holder turns to first for any path, if there is one.
@@ -121,32 +124,22 @@ pub fn affinity(key: &[u8], peer: DeviceId) -> u64 {
     u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
-impl From<Routes> for Packed {
-    fn from(
-        Routes {
-            leaf,
-            terms,
-            published_unix_ms,
-            named,
-            is_revoked,
-            windows,
-            mirrors,
-            complete,
-            wider,
-        }: Routes,
-    ) -> Self {
-        let (mut scopes, mut places) = (Vec::new(), HashMap::with_capacity(mirrors.len()));
-        let mut place = |scope: Scope| {
-            *places.entry(scope).or_insert_with_key(|scope| {
-                scopes.push(scope.clone());
-                scopes.len() - 1
-            })
-        };
-        let pack = |Mirror { name, endpoint, scope, role, distance }| {
-            (name, endpoint, (scope != terms.scope).then(|| place(scope)), role, distance)
-        };
-        let mirrors = mirrors.into_iter().map(pack).collect();
-        Self {
+impl Serialize for Routes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { leaf, published_unix_ms, named, is_revoked, windows, complete, wider, .. } = *self;
+        let (mut scopes, mut places) = (Vec::new(), HashMap::with_capacity(self.mirrors.len()));
+        let mut mirrors = Vec::with_capacity(self.mirrors.len());
+        for Mirror { name, endpoint, scope, role, distance } in &self.mirrors {
+            let place = (*scope != self.terms.scope).then(|| {
+                *places.entry(scope).or_insert_with(|| {
+                    scopes.push(Cow::Borrowed(scope));
+                    scopes.len() - 1
+                })
+            });
+            mirrors.push((Cow::Borrowed(name), Cow::Borrowed(endpoint), place, *role, *distance));
+        }
+        let terms = self.terms.clone();
+        Packed {
             leaf,
             terms,
             published_unix_ms,
@@ -158,10 +151,11 @@ impl From<Routes> for Packed {
             complete,
             wider,
         }
+        .serialize(serializer)
     }
 }
 
-impl TryFrom<Packed> for Routes {
+impl TryFrom<Packed<'_>> for Routes {
     type Error = &'static str;
 
     fn try_from(packed: Packed) -> Result<Self, Self::Error> {
@@ -177,8 +171,9 @@ impl TryFrom<Packed> for Routes {
             complete,
             wider,
         } = packed;
-        let unpack = |(name, endpoint, place, role, distance): (_, _, Option<usize>, _, _)| {
-            let scope = place.map_or(Some(&terms.scope), |place| scopes.get(place))?.clone();
+        let unpack = |(name, endpoint, place, role, distance): PackedMirror| {
+            let scope = place.map_or(Some(&terms.scope), |it| Some(&**scopes.get(it)?))?.clone();
+            let (name, endpoint) = (name.into_owned(), endpoint.into_owned());
             Some(Mirror { name, endpoint, scope, role, distance })
         };
         let mirrors = mirrors.into_iter().map(unpack).collect::<Option<_>>();

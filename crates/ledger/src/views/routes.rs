@@ -1,7 +1,9 @@
 //! Answers a query for routes: which few peers a capability should read from.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet};
 use std::hash::BuildHasher;
+use std::iter::from_fn;
 
 use countdown_catalogue::devices::Records;
 use countdown_catalogue::held::HeldVersions;
@@ -27,8 +29,8 @@ use crate::state::Ledger;
 
 /// The full copies that are usually named for one folder, file or frame range, besides the publisher.
 const PEERS_PER_ITEM: usize = 32;
-/// The same behind on-demand mirrors. Each of a job's mirrors asks for these, and each has other readers,
-/// whose answers spread its fetches over the rest.
+/// The same behind on-demand mirrors. Each of a job's mirrors asks for these. With fewer, a lost rack
+/// could take them all.
 const SOURCES_PER_ITEM: usize = 8;
 /// The same in a brief answer, for a reader that loses those mirrors and the grantors.
 const FALLBACKS_PER_ITEM: usize = 2;
@@ -55,6 +57,8 @@ pub struct RouteTable {
     cap: CapId,
     /// Picks the on-demand mirrors that are named.
     on_demand_spread: u64,
+    /// The mirror that asks, unless the holder does.
+    mirror: Option<DeviceId>,
     on_demand: Appointed,
     on_demand_index: Mirrors,
     copies_index: Mirrors,
@@ -90,10 +94,8 @@ struct ScopeClipper<'a> {
     items: Option<Vec<Holders>>,
     /// A bit for each of those that lies within `allowed`, and so needs no clipping.
     within: u128,
-    /// A bit for each of those that a peer holds.
-    held: HashMap<DeviceRef, u128, FixedState>,
     /// By which of the items a peer holds.
-    clipped: BTreeMap<u128, Option<Scope>>,
+    clipped: HashMap<u128, Option<Scope>, FixedState>,
     effort: Effort,
 }
 
@@ -124,6 +126,7 @@ impl Ledger {
         Ok(RouteTable {
             cap,
             on_demand_spread,
+            mirror: (holder != by).then(|| self.devices[by].key),
             on_demand,
             on_demand_index,
             copies_index,
@@ -183,7 +186,9 @@ impl RouteTable {
         let copies = Pool {
             appointments: &self.share.appointments,
             index: &self.copies_index,
-            spread: u64::from_be_bytes(self.cap.0),
+            // A mirror is told of the same sources for all its readers, as each costs it a line.
+            spread: (self.mirror)
+                .map_or(u64::from_be_bytes(self.cap.0), |it| FixedState::default().hash_one(it)),
             is_on_demand: false,
             ..on_demand
         };
@@ -270,8 +275,8 @@ impl RouteTable {
         let near = whole.into_iter().chain(visible(&top, &narrowing));
         let near: Vec<_> = near.take(u128::BITS as usize + 1).collect();
         let all_near = near.len() <= u128::BITS as usize && !narrowing.is_spent();
-        let mut clipper = ScopeClipper::new(scope, all_near.then_some(near));
-        let (must_name, mut seen) = (covering.len(), BTreeSet::new());
+        let mut clipper = ScopeClipper::new(scope, all_near.then_some(&near[..]));
+        let (must_name, mut seen) = (covering.len(), HashSet::<_, FixedState>::default());
         // Full copies always have room, and the publisher comes first.
         let room = if pool.is_on_demand { ANSWER_BYTES / 2 } else { ANSWER_BYTES };
         if !pool.is_on_demand
@@ -281,7 +286,11 @@ impl RouteTable {
             seen.insert(self.share.publisher);
             answer.mirrors.push(publisher);
         }
-        let items = covering.into_iter().chain(visible(path, &searching));
+        // A question about the top folder is about the very items that were just found.
+        let found = (all_near && path.is_root()).then(|| near[must_name..].iter().copied());
+        let searched = found.is_none().then(|| visible(path, &searching));
+        let below = found.into_iter().flatten().chain(searched.into_iter().flatten());
+        let items = covering.into_iter().chain(below);
         for (index, ((at, _), peers)) in items.enumerate() {
             let enough = seen.len() >= PEERS_PER_ANSWER || index >= must_name + ITEMS_PER_ANSWER;
             if index >= must_name && (enough || searching.is_spent()) {
@@ -404,32 +413,47 @@ impl Pool<'_> {
             effort.add_search(held.0.len(), 0);
             !held.0.get(&(terms.share, peer)).is_some_and(|copy| copy.has(terms.root))
         };
-        // Rendezvous hashing. A stretch of neighbours would favour those that joined after a gap.
-        let order = |peer: DeviceRef| {
-            let at_least = (self.distance)(self.table.devices[peer].key).at_least.0;
-            let hash = FixedState::with_seed(self.spread).hash_one(peer);
-            (asks_held && lacks(peer), at_least, hash, peer)
-        };
         let is_mirror = |peer: &DeviceRef| self.is_on_demand || *peer != share.publisher;
-        let running = peers.iter().copied().filter(|it| is_mirror(it) && self.is_running(*it));
-        let mut some = Vec::from_iter(running.map(order));
-        let count = some.len();
-        if is_earlier && self.only_holders && some.iter().any(|(lacks, ..)| !lacks) {
-            some.retain(|(lacks, ..)| !lacks);
+        let mirrors = peers.iter().copied().filter(is_mirror);
+        if !is_earlier && peers.len() <= self.most {
+            return (mirrors.filter(|it| self.is_running(*it)).collect(), false);
         }
-        if some.len() > self.most {
-            let nearest = some.iter().map(|it| it.1).min().unwrap_or_default();
-            some.iter_mut().for_each(|it| it.1 = (it.1 - nearest) / DISTANCE_STEP);
-            some.select_nth_unstable(self.most);
-            some.truncate(self.most);
+        // What takes a search is asked only of the first few, as a hot item has hundreds.
+        let mut ranked = self.ranked(mirrors).filter(|it| self.is_running(*it));
+        let (mut some, mut lacking) = (Vec::new(), Vec::new());
+        while some.len() < self.most
+            && let Some(peer) = ranked.next()
+        {
+            if asks_held && lacks(peer) { &mut lacking } else { &mut some }.push(peer);
         }
-        let omits = some.len() < count;
-        (some.into_iter().map(|(.., peer)| peer).collect(), omits)
+        let names_lacking = !(is_earlier && self.only_holders) || some.is_empty();
+        let room = if names_lacking { self.most - some.len() } else { 0 };
+        let omits = lacking.len() > room || ranked.next().is_some();
+        some.extend(lacking.into_iter().take(room));
+        some.sort_unstable();
+        (some, omits)
+    }
+
+    /// The nearest first, in steps from the nearest that runs.
+    fn ranked(&self, peers: impl Iterator<Item = DeviceRef>) -> impl Iterator<Item = DeviceRef> {
+        let distance = |peer| (self.distance)(self.table.devices[peer].key).at_least.0;
+        let peers = Vec::from_iter(peers.map(|peer| (distance(peer), peer)));
+        let nearer = |least, &(distance, peer): &(u16, _)| {
+            if distance < least && self.is_running(peer) { distance } else { least }
+        };
+        let nearest = peers.iter().fold(u16::MAX, nearer);
+        // Rendezvous hashing. A stretch of neighbours would favour those that joined after a gap.
+        let hasher = FixedState::with_seed(self.spread);
+        let rank = |(distance, peer): (u16, DeviceRef)| {
+            Reverse((distance.saturating_sub(nearest) / DISTANCE_STEP, hasher.hash_one(peer), peer))
+        };
+        let mut heap = BinaryHeap::from_iter(peers.into_iter().map(rank));
+        from_fn(move || heap.pop().map(|Reverse((.., peer))| peer))
     }
 }
 
 impl<'a> ScopeClipper<'a> {
-    fn new(allowed: &'a Scope, items: Option<Vec<(&'a Item, &'a Peers)>>) -> Self {
+    fn new(allowed: &'a Scope, items: Option<&[(&Item, &Peers)]>) -> Self {
         let holders = |((at, range), peers): (&Item, &Peers)| {
             let item = match range {
                 Some(range) => Err(range.clone()),
@@ -437,27 +461,26 @@ impl<'a> ScopeClipper<'a> {
             };
             Some((item, peers.clone()))
         };
-        let items: Option<Vec<Holders>> =
-            items.map(|all| BTreeMap::from_iter(all).into_iter().filter_map(holders).collect());
+        let distinct = items.map(|all| BTreeMap::from_iter(all.iter().copied()));
+        let items = distinct.map(|all| Vec::from_iter(all.into_iter().filter_map(holders)));
         let effort = Effort::new(STEPS_PER_SEARCH);
         let is_within = |(bit, (item, _)): (usize, &Holders)| {
             u128::from(item.as_ref().is_ok_and(|it| allowed.covers_counting(it, &effort))) << bit
         };
         let within = items.iter().flatten().enumerate().map(is_within).sum();
-        let mut held = HashMap::default();
-        for (bit, (_, peers)) in items.iter().flatten().enumerate() {
-            peers.iter().for_each(|peer| *held.entry(*peer).or_default() |= 1 << bit);
-        }
-        Self { allowed, items, within, held, clipped: BTreeMap::new(), effort }
+        Self { allowed, items, within, clipped: HashMap::default(), effort }
     }
 
     fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
-        let Self { allowed, items, within, held, clipped, effort } = self;
+        let Self { allowed, items, within, clipped, effort } = self;
         if allowed.paths().first().is_some_and(SharePath::is_root) {
             return Some(appointed().clone());
         }
         let Some(items) = items else { return clip(appointed(), allowed, effort) };
-        let key = held.get(&peer).copied().unwrap_or(0);
+        let holds = |(bit, (_, peers)): (usize, &Holders)| {
+            u128::from(peers.binary_search(&peer).is_ok()) << bit
+        };
+        let key: u128 = items.iter().enumerate().map(holds).sum();
         let narrowed = || {
             let (mut paths, mut frames) = (Vec::new(), Vec::new());
             for (_, (item, _)) in items.iter().enumerate().filter(|(bit, _)| key >> bit & 1 == 1) {

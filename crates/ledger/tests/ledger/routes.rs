@@ -114,6 +114,27 @@ fn behind_an_on_demand_mirror_answers_begin_narrower_and_end_as_wide() {
 }
 
 #[test]
+fn a_mirror_is_told_of_the_same_few_sources_for_all_its_readers_and_another_mirror_of_others() {
+    let mut world = quiet_world();
+    (0..300).for_each(|peer| world.add_peer(&format!("m{peer}"), Scope::everything()));
+    for mirror in ["m0", "m1"] {
+        world.ok("owner", crate::on_demand::appoint(mirror, Scope::everything()));
+    }
+    let caps = [(); 2].map(|()| world.grant("ann", 1));
+    let sources = |mirror, cap, breadth| {
+        let query = Query::Routes { cap, path: Default::default(), breadth };
+        let Ok(Answer::Routes(routes)) = world.query(mirror, query) else { panic!() };
+        let copies = routes.mirrors.into_iter().filter(|it| it.role == Role::Copy);
+        (Vec::from_iter(copies.map(|it| it.name)), routes.wider)
+    };
+    let (own, wider) = sources("m0", caps[0], Breadth::Usual);
+    assert_eq!((own.len(), wider), (8, Some(Breadth::Wide)));
+    assert_eq!(sources("m0", caps[1], Breadth::Usual).0, own);
+    assert_ne!(sources("m1", caps[0], Breadth::Usual).0, own);
+    assert_eq!(sources("m0", caps[0], Breadth::Wide).0.len(), 256);
+}
+
+#[test]
 fn the_peer_that_holds_an_earlier_version_is_named_among_many_that_do_not() {
     let mut world = quiet_world();
     let caps = Vec::from_iter((0..10).map(|_| world.grant("ann", 1)));

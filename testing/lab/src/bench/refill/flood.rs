@@ -20,8 +20,8 @@ const MIRRORS: usize = 400;
 const SHOTS: usize = 60_000;
 const SHOTS_IN_A_JOB: usize = 40;
 
-/// Each agent's link, not yet connected, and its capability.
-pub struct Flood(Vec<(Group, CapId)>);
+/// The links of each agent and of its home, not yet connected, and its capability.
+pub struct Flood(Vec<([Group; 2], CapId)>);
 
 impl Flood {
     /// Starts the mirrors' runs, and gives each of `agents` a job.
@@ -47,14 +47,15 @@ impl Flood {
         }))
         .await?;
         let agents = bed.admit("agent", agents).await?;
-        let jobs = in_bulk(agents.iter().map(async |name| {
+        let jobs = in_bulk(agents.iter().zip(mirrors.iter().cycle()).map(async |(name, home)| {
             // Each tenfold range of shots is as popular as the next.
             let shot = || (SHOTS as f64).powf(rand::random()) as usize - 1;
             let scope = Some(Scope::parse((0..SHOTS_IN_A_JOB).map(|_| folder(shot())))?);
             let issue = Issue { scope, ..issue(vec![name.clone()], PLENTY, 1) };
             let grant = Command::Grant { share: share.clone(), issue, for_mirror: false };
-            let link = bed.cast.link(name.as_str(), &bed.roster).led_by(bed.admin.leader());
-            Ok((link, issued(&bed.admin, grant).await?[0]))
+            let link =
+                |it: &Name| bed.cast.link(it.as_str(), &bed.roster).led_by(bed.admin.leader());
+            Ok(([name, home].map(link), issued(&bed.admin, grant).await?[0]))
         }));
         Ok(Self(jobs.await?))
     }
@@ -72,7 +73,7 @@ impl Flood {
     async fn ask_all(self, span: Span) -> Result<()> {
         let started = Instant::now();
         let agents: JoinSet<_> =
-            self.0.into_iter().map(|(link, cap)| ask(link, cap, span)).collect();
+            self.0.into_iter().map(|(links, cap)| ask(links, cap, span)).collect();
         let (mut firsts, mut waits, mut bytes) = (Tally::new(), Tally::new(), 0);
         for agent in agents.join_all().await {
             let (first, own, own_bytes) = agent?;
@@ -89,13 +90,13 @@ impl Flood {
 
 /// Asks once as a holder does, and then as its mirrors do. Gives the time of the first answer, the
 /// waits for those inside `span`, and their bytes.
-async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Instant, Tally, u64)> {
-    let routes = |breadth| link.query(Query::Routes { cap, path: SharePath::root(), breadth });
-    routes(Breadth::Brief).await?;
+async fn ask([own, home]: [Group; 2], cap: CapId, span: Span) -> Result<(Instant, Tally, u64)> {
+    let routes = |breadth| Query::Routes { cap, path: SharePath::root(), breadth };
+    own.query(routes(Breadth::Brief)).await?;
     let (first, mut waits, mut bytes) = (Instant::now(), Tally::new(), 0);
     while Instant::now() < span.until {
         let asked = Instant::now();
-        let Answer::Routes(routes) = routes(Breadth::Usual).await? else {
+        let Answer::Routes(routes) = home.query(routes(Breadth::Usual)).await? else {
             bail!("the group gave the wrong kind of answer");
         };
         if span.contains(Instant::now()) {
