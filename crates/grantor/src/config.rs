@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use countdown_model::DeviceId;
 use countdown_model::group::{Endpoint, Roster};
+use countdown_model::limits::GRANTOR_CONNECTIONS;
 use countdown_storage::{Disk, FileDisk};
-use countdown_wire::{Home, Identity, Network};
+use countdown_wire::{Home, Identity, Network, file_limit};
 
 use crate::office::Merging;
 
@@ -55,6 +56,8 @@ pub struct GrantorConfig {
     /// Otherwise everything runs on the caller's runtime, as a simulation needs.
     pub own_thread: bool,
     pub merging: Merging,
+    /// With this many connections from devices, a new one evicts the longest idle.
+    pub connections: usize,
 }
 
 impl GrantorConfig {
@@ -69,6 +72,8 @@ impl GrantorConfig {
         let open_disk: OpenDisk = Box::new(move || Ok(FileDisk::open(&folder, device)?));
         Ok(Self {
             identity: Some(home.identity()?),
+            // A little less than the files at which the listener turns devices away.
+            connections: (file_limit() / 6 * 5).min(GRANTOR_CONNECTIONS as u64) as usize,
             roster: stored_roster(home)?,
             save_roster: Box::new(move |roster| match roster.members.is_empty() {
                 true => owned.save(REMOVED_FILE, roster),
@@ -95,6 +100,7 @@ impl GrantorConfig {
             witness_gone: false,
             own_thread: false,
             merging: Merging::default(),
+            connections: GRANTOR_CONNECTIONS,
             snapshot_bytes: 32 << 20,
             digest_every: Duration::from_secs(60),
             clock: || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),

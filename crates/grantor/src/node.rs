@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use countdown_model::DeviceId;
 use countdown_model::group::{ReplicaStatus, Role, Roster};
-use countdown_model::{DeviceId, limits};
 use countdown_wire::Throttle;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -96,12 +96,12 @@ impl Node {
             contacts: ContactBook::new(config.clock),
             kept: Mutex::new(config.roster.clone()),
             storing: Mutex::default(),
+            occupancy: Occupancy::new(config.connections),
             config,
             threads,
             counters: Arc::default(),
             departures: Throttle::default(),
             callers: Mutex::default(),
-            occupancy: Occupancy::new(limits::CONNECTIONS),
             allowances: Allowances::default(),
             phase: watch::Sender::new(phase),
             joining: Default::default(),

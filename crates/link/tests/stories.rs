@@ -502,7 +502,7 @@ fn a_call_that_lost_its_place_at_a_full_grantor_names_the_limit_unless_it_gets_a
     let mut device = Device::asking();
     device.hear(1, FromGrantor::Evicted);
     let refusal = device.dial_until_ended(|_| (0, Some(Failure::Lost))).1.unwrap();
-    assert!(refusal.to_string().contains("16384 connections, its limit"), "{refusal}");
+    assert!(refusal.to_string().contains("at its limit of connections"), "{refusal}");
 
     let mut device = Device::asking();
     device.hear(1, FromGrantor::Evicted);

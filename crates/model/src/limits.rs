@@ -46,8 +46,10 @@ pub const BATCH_LINES: usize = 4_096;
 pub const BATCH_BYTES: usize = 1 << 20;
 /// Most unanswered reads on one connection to a serving peer.
 pub const READS_IN_FLIGHT: usize = 1_024;
-/// Most connections that one grantor or serving peer holds open.
+/// Most connections that one serving peer holds open.
 pub const CONNECTIONS: usize = 16_384;
+/// The same for a grantor, to which every serving peer is connected.
+pub const GRANTOR_CONNECTIONS: usize = 65_536;
 /// Most rows in one page of an answer from the group.
 pub const PAGE_ROWS: usize = 2_048;
 

@@ -97,7 +97,10 @@ impl Network for Cuttable {
 }
 
 pub async fn bed() -> (Bed, Port) {
-    let bed = Bed::new().await;
+    with_delays(Bed::new().await)
+}
+
+pub fn with_delays(bed: Bed) -> (Bed, Port) {
     let port = bed.own_port();
     for port in [&bed.admin, &port] {
         port.conditions.send_modify(|now| now.delay = Duration::from_millis(1));
@@ -243,7 +246,7 @@ async fn a_new_device_dials_one_grantor_that_is_slow_and_leaves_one_that_is_paus
 
 #[tokio::test(start_paused = true)]
 async fn idle_connections_keep_out_neither_a_peer_nor_a_command() {
-    let (bed, port) = bed().await;
+    let (bed, port) = with_delays(Bed::with_room_for(limits::CONNECTIONS).await);
     let (mut working, mut idle) = (Peer::new(&bed, &port).await, Vec::new());
     // The idle ones send no heartbeats, so they must all come within a minute.
     bed.admin.conditions.send_modify(|now| now.delay = Duration::ZERO);
@@ -264,7 +267,7 @@ async fn idle_connections_keep_out_neither_a_peer_nor_a_command() {
 
 #[tokio::test(start_paused = true)]
 async fn an_evicted_peer_stays_away_until_it_has_work() {
-    let (bed, port) = bed().await;
+    let (bed, port) = with_delays(Bed::with_room_for(limits::CONNECTIONS).await);
     let (mut peer, mut idle) = (Peer::new(&bed, &port).await, Vec::new());
     bed.admin.conditions.send_modify(|now| now.delay = Duration::ZERO);
     for _ in 0..limits::CONNECTIONS {

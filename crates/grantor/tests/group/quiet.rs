@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
-use crate::link::{MAX_STALL, Peer, bed, key};
+use crate::link::{MAX_STALL, Peer, bed, key, with_delays};
 use crate::paused::{Bed, Port};
 
 const MS: Duration = Duration::from_millis(1);
@@ -138,14 +138,30 @@ async fn slow_commits_cause_no_dial_and_no_repeat() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_peer_pings_the_leader_twice_a_minute() {
+async fn an_idle_peer_pings_each_grantor_twice_a_minute() {
     let (bed, port) = bed().await;
     let mut peer = Peer::new(&bed, &port).await;
     let counter = Counter::on(&port);
     sleep(600 * SECOND).await;
-    let [leader, ..] = counter.take(&bed);
-    assert!(leader.others <= 24 && leader.hellos == 0, "{leader:?}");
+    let counts @ [leader, ..] = counter.take(&bed);
+    assert!(leader.others <= 24, "{leader:?}");
+    // A follower has a few more from the time before the peer counts as idle.
+    assert!(counts.iter().all(|it| it.others <= 28 && it.hellos == 0), "{counts:?}");
     assert!(peer.longest_of(1).await <= 10 * MS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_peers_settle_down_at_grantors_that_have_room_for_only_half_of_them_each() {
+    let (bed, port) = with_delays(Bed::with_room_for(DEVICES / 2).await);
+    let counter = Counter::on(&port);
+    let _links = Vec::from_iter(devices(&bed, &port, None).iter().map(Group::refills));
+    let hellos = || counter.take(&bed).iter().map(|it| it.hellos).sum::<usize>();
+    sleep(1_200 * SECOND).await;
+    let settling = hellos();
+    assert!(settling < 5 * DEVICES, "{settling} dials");
+    // A peer with no connection would dial each minute.
+    sleep(600 * SECOND).await;
+    assert_eq!(hellos(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use countdown_model::check::{Check, Checked};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
-use countdown_model::limits::CONNECTIONS;
 use countdown_model::merge::Seat;
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, DeviceId, Outcome, Position, Refusal, RunId};
@@ -316,8 +315,7 @@ impl<C> Link<C> {
             }
             FromGrantor::Evicted => {
                 grantor.evicted = self.calls.is_empty().then_some(now);
-                let full =
-                    format!("the grantor has {CONNECTIONS} connections, its limit; try later");
+                let full = "the grantor is at its limit of connections; try later".into();
                 return self.on_closed(now, device, Failure::Refused(Refusal::Unavailable(full)));
             }
             FromGrantor::Leader(_) => {}

@@ -115,10 +115,10 @@ impl<C> Link<C> {
 
     /// Sends the pings that are due, and closes dead paths. Returns when to call again.
     fn ping(&mut self, now: Instant) -> Option<Instant> {
-        // A peer hears from the followers if the leader falls, so an idle one seldom pings it.
+        // A peer hears from the followers if the leader falls, so it seldom pings that.
         let is_watched = self.grantors.paths().any(|path| path.works() && !path.leads());
         let spared = self.grantors.leader.filter(|_| is_watched);
-        let watches = self.is_peer || !self.followed.is_empty();
+        let (watches, is_dozing) = (self.is_peer || !self.followed.is_empty(), self.is_dozing(now));
         let (waiting, mut next) = (self.waiting_since(), None::<Instant>);
         // Answers to batches keep other pings away, and what an idle path last said may be old.
         let is_denied = self.is_peer && self.path().is_some_and(|path| !path.in_majority);
@@ -126,7 +126,9 @@ impl<C> Link<C> {
             is_denied && !self.grantors.is_idle || self.doubts_at().is_some_and(|at| at <= now);
         for grantor in &mut self.grantors.all {
             let Some(path) = &mut grantor.path else { continue };
-            let is_spared = path.leads() && path.leader == spared;
+            // A follower may lose a dozing peer's notices. Nothing else is news to that.
+            let forwards = Some(path.device) == self.current && !path.leads();
+            let is_spared = path.leads() && path.leader == spared || is_dozing && !forwards;
             path.liveness.heartbeat = match watches && !is_spared {
                 _ if doubts => DOUBTERS_HEARTBEAT,
                 true => WATCHERS_HEARTBEAT,
