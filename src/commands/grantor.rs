@@ -92,8 +92,9 @@ pub struct Run {
     /// Serve Prometheus /metrics and /health here
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     metrics: Option<String>,
-    /// For tests and measurements: appoint mergers `always` or `never`, whatever the load
-    #[arg(long, hide = true, env = "COUNTDOWN_MERGERS", value_parser = ["always", "never"])]
+    /// For tests and measurements: appoint mergers `always` or `never`, or have busy peers `pulse`,
+    /// whatever the load
+    #[arg(long, hide = true, env = "COUNTDOWN_MERGERS", value_parser = ["always", "never", "pulse"])]
     mergers: Option<String>,
 }
 
@@ -166,6 +167,7 @@ impl Run {
         let merging = match self.mergers.as_deref() {
             None => Merging::WhenCrowded,
             Some("always") => Merging::Always,
+            Some("pulse") => Merging::Pulse,
             Some(_) => Merging::Never,
         };
         let Self { founder, vouch, witness_gone, .. } = self;

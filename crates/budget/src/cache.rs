@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use countdown_model::check::{Check, Checked};
 use countdown_model::read::Units;
-use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
+use countdown_model::refill::{Advance, Batch, Notice, Pace, RunStatus, Terms, Update};
 use countdown_model::{CapId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
@@ -17,7 +17,9 @@ use crate::exchange::{Exchange, Heard};
 use crate::line::{Leaf, Line, Lost, Waiter};
 use crate::memory::{LINE_BYTES, Memory, bytes_of};
 use crate::pacer::Urgency;
+use crate::pulse::Pulse;
 use crate::stats::Via;
+use crate::stock::PAUSE;
 use crate::{BudgetStats, Time};
 
 const MAX_LINES: usize = 1 << 18;
@@ -83,6 +85,7 @@ pub struct Budget<W> {
     timers: BinaryHeap<Reverse<(Time, LineId)>>,
     exchange: Exchange,
     checks: Checks,
+    pulse: Pulse,
     takes_reserves: bool,
     /// No reader is connected.
     is_deserted: bool,
@@ -114,6 +117,7 @@ impl<W> Budget<W> {
             timers: BinaryHeap::new(),
             exchange: Exchange::new(run, registering),
             checks: Checks::new(run, registering),
+            pulse: Pulse::default(),
             takes_reserves: false,
             is_deserted: false,
             waiting: 0,
@@ -200,6 +204,9 @@ impl<W> Budget<W> {
         let Ok((id, line)) = self.line_for(leaf) else { return };
         line.demand.on_announcement(now, 0);
         self.lines.entry(id).and_modify(|line| line.set_homes(homes, &self.exchange));
+        if homes > 1 && self.takes_reserves {
+            self.pulse.on_busy(now);
+        }
         self.review(now, id);
     }
 
@@ -267,6 +274,9 @@ impl<W> Budget<W> {
             Heard::Next => {}
         }
         self.exchange.on_logged(now, notice.logged);
+        if matches!(notice.pace, Pace::Crowded { .. }) && self.exchange.pacer.is_near() {
+            self.pulse.on_crowd(now);
+        }
         // The advance comes first, so that a line whose reads it serves can obey a recall.
         notice.advance.into_iter().for_each(|advance| self.take_advance(now, &advance));
         notice.updates.into_iter().for_each(|update| self.take_update(now, update));
@@ -276,6 +286,10 @@ impl<W> Budget<W> {
     pub fn handle_checked(&mut self, now: Time, answer: Checked) {
         if answer.run == self.run && answer.stopped.is_some() {
             self.exchange.pacer.on_checked(now);
+            let gap = Duration::from_micros(answer.gap_us.into());
+            if gap >= Pace::COSTLY && self.exchange.pacer.is_near() {
+                self.pulse.on_crowd(now);
+            }
         }
         for (id, served) in self.checks.on_answer(now, answer) {
             let Some(line) = self.lines.get(&id) else { continue };
@@ -293,6 +307,9 @@ impl<W> Budget<W> {
             totals.extend(line.on_check().map(|served| (*id, served)));
             line.listed
         });
+        if !totals.is_empty() {
+            self.pulse.on_busy(now);
+        }
         let is_in_doubt = self.in_doubt_at().is_some_and(|at| at <= now);
         let (check, is_retry) = self.checks.send(now, totals, is_in_doubt)?;
         self.stats.checks += 1;
@@ -348,7 +365,8 @@ impl<W> Budget<W> {
         if self.checks.begin_to_fail(now) {
             self.checks.lines.clone().into_iter().for_each(|id| self.review(now, id));
         }
-        let [ready, probe] = self.send_times().map(|at| at.is_some_and(|at| at <= now));
+        let has_company = self.checks.beat().0 == now;
+        let [ready, probe] = self.send_times(has_company).map(|at| at.is_some_and(|at| at <= now));
         if !ready {
             probe.then(|| self.exchange.pacer.on_probe())?;
             self.confirm = true;
@@ -397,8 +415,12 @@ impl<W> Budget<W> {
         }
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
+        self.exchange.pacer.pulses = self.pulse.is_on(now);
         let batch = self.exchange.send(now, reports, confirm, renounces);
+        let (checked, gap) = self.checks.beat();
+        let answers_wait = batch.pulses && !gap.is_zero() && now < checked + PAUSE;
         Batch {
+            delay_us: batch.delay_us.filter(|_| !answers_wait),
             closed: self.closed.is_some(),
             heard_all,
             checks: self.takes_reserves,
@@ -416,7 +438,7 @@ impl<W> Budget<W> {
     /// that forward.
     pub fn poll_timeout(&self) -> Option<Time> {
         let timer = self.timers.peek().map(|Reverse((at, _))| *at);
-        self.send_times().into_iter().chain([timer, self.check_at()]).flatten().min()
+        self.send_times(false).into_iter().chain([timer, self.check_at()]).flatten().min()
     }
 
     pub fn stats(&self) -> &BudgetStats {
@@ -441,12 +463,16 @@ impl<W> Budget<W> {
         self.exchange.pacer.in_doubt_at().filter(|_| self.takes_reserves && self.waiting > 0)
     }
 
-    /// When a batch is due for what is queued, and when one is due as a probe.
-    fn send_times(&self) -> [Option<Time>; 2] {
+    /// When a batch is due for what is queued, and when one is due as a probe. While the run pulses,
+    /// the first waits until a check may leave, unless it `has_company` in one that has just left.
+    fn send_times(&self, has_company: bool) -> [Option<Time>; 2] {
         let pacer = &self.exchange.pacer;
         let expects_reads =
             self.lines.len() > self.fetching.len() && !self.is_deserted && self.closed.is_none();
         let ready = pacer.ready_at(self.urgency).or(pacer.heartbeat_at().filter(|_| expects_reads));
+        let (checked, gap) = self.checks.beat();
+        let waits = !has_company && self.pulse.is_on(checked);
+        let ready = ready.map(|at| if waits { at.max(checked + gap) } else { at });
         let times = [ready, pacer.probe_at(self.waiting > 0)];
         times.map(|at| at.filter(|_| !self.ended))
     }

@@ -73,6 +73,11 @@ impl Checks {
         }
     }
 
+    /// When the last check left, and the least time until the next.
+    pub fn beat(&self) -> (Time, Duration) {
+        (self.last_sent, self.gap)
+    }
+
     /// Whether checks have brought no answer for so long that something must be wrong.
     pub fn is_cut_off(&self, now: Time) -> bool {
         let patience = self.round_trip.silent_after().max(MIN_ANSWER_WAIT);

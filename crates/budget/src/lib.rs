@@ -7,6 +7,7 @@
 //! | `checks` | When to renew the allowances, and to which totals |
 //! | `claims` | The advances that the run must account for |
 //! | `pacer` | When a batch may leave, and when the leader counts as silent |
+//! | `pulse` | Whether batches wait for the packets of checks |
 //! | `exchange` | The run's conversation with the leader |
 //! | `line` | One leaf's waiting reads, and what the leader has been told of it |
 //! | `stock` | The one rule for how many units to keep |
@@ -23,6 +24,7 @@ mod exchange;
 mod line;
 mod memory;
 mod pacer;
+mod pulse;
 mod recent;
 mod stats;
 mod stock;

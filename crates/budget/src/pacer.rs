@@ -75,6 +75,8 @@ pub struct Pacer {
     /// How much longer than that the last answer took.
     delay: Duration,
     pace: Pace,
+    /// Its answers may take a follower's way, and wait for those to its checks.
+    pub pulses: bool,
     last_sent: Time,
     /// Since when an answer has been owed by an earlier leader, or on an earlier connection.
     owed_since: Option<Time>,
@@ -100,6 +102,7 @@ impl Pacer {
             slow_answers: None,
             delay: Duration::ZERO,
             pace: Pace::default(),
+            pulses: false,
             last_sent: Time::ZERO,
             owed_since: None,
             retry: Backoff::new(MIN_ANSWER_WAIT, MAX_RETRY_DELAY),
@@ -277,7 +280,7 @@ impl Pacer {
     /// A laptop can move while its connection lives on in a VPN. A queue at the leader must not count
     /// as distance, but that delays most runs, and the leader then names a gap or a merger.
     fn judge_distance(&mut self, took: Duration) {
-        let is_own = self.pace == Pace::Direct { gap_us: 0 };
+        let is_own = self.pace == Pace::Direct { gap_us: 0 } && !self.pulses;
         let is_slow = is_own && self.path.is_some_and(|path| took > 2 * path + 4 * NEAR);
         let (count, quickest) = self.slow_answers.unwrap_or((0, took));
         self.slow_answers = is_slow.then_some((count + 1, quickest.min(took)));

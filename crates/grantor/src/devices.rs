@@ -391,6 +391,7 @@ impl<'a> Session<'a> {
                 if let Err(refusal) = self.attach(batch.run).await {
                     return Ok(Err(refusal));
                 }
+                self.hold.pulses = batch.pulses;
                 self.open_bytes += frame.len();
                 self.waiting.push_back((batch, frame));
                 self.refill();
@@ -424,7 +425,10 @@ impl<'a> Session<'a> {
                 self.slot.on_work();
                 self.hold.release();
             }
-            FromGrantor::Notice { notice, .. } if notice.answers.is_none() && notice.serial > 0 => {
+            FromGrantor::Checked(answer) => {
+                self.hold.before_checked(Duration::from_micros(answer.gap_us.into()))
+            }
+            FromGrantor::Notice { notice, .. } => {
                 self.hold.before_notice(notice, self.replica.core.office.hold(), writer);
             }
             _ => self.hold.release(),

@@ -2,6 +2,7 @@
 //!
 //! Answers leave at once. Other notices, such as word of a commit, wait a little for the next
 //! answer's packet, so that the leader sends a busy remote about one packet for each that it gets.
+//! The notices of a run that pulses wait for the answer to its next check, unless they bring an advance.
 
 use std::io;
 use std::time::Duration;
@@ -14,21 +15,38 @@ pub struct Hold {
     flushed: Instant,
     /// When what is queued must leave, if that is later than now.
     until: Option<Instant>,
+    /// The run's latest batch said so.
+    pub pulses: bool,
+    /// How long the answer to the next check may take, and until when one is expected.
+    beat: (Duration, Instant),
 }
 
 impl Hold {
     pub fn new() -> Self {
-        Self { flushed: Instant::now(), until: None }
+        let now = Instant::now();
+        Self { flushed: now, until: None, pulses: false, beat: (Duration::ZERO, now) }
     }
 
-    /// `notice` is about to be queued. It may wait until `longest` after the last packet, unless it
-    /// is a revocation or joins something that may not wait.
+    /// `notice` is about to be queued. One that answers no batch may wait until `longest` after the
+    /// last packet. None waits if it is a revocation, or joins something that may not wait.
     pub fn before_notice(&mut self, notice: &Notice, longest: Duration, writer: &FrameWriter) {
-        if notice.updates.iter().any(|update| update.verdict == Verdict::Revoked) {
-            self.release();
-        } else if writer.pending() == 0 {
-            self.until = Some(self.flushed + longest).filter(|_| !longest.is_zero());
+        let (beat, expected_until) = self.beat;
+        let longest = match self.pulses && Instant::now() < expected_until {
+            true => notice.advance.is_none().then_some(beat),
+            false => notice.answers.is_none().then_some(longest),
+        };
+        let revokes = notice.updates.iter().any(|update| update.verdict == Verdict::Revoked);
+        match longest.filter(|it| !it.is_zero() && !revokes && notice.serial > 0) {
+            None => self.release(),
+            Some(longest) if writer.pending() == 0 => self.until = Some(self.flushed + longest),
+            Some(_) => {}
         }
+    }
+
+    /// The answer to a check is about to be queued, and names this `gap`.
+    pub fn before_checked(&mut self, gap: Duration) {
+        self.beat = (2 * gap, Instant::now() + 2 * gap);
+        self.release();
     }
 
     /// Something has been queued that must leave at once.

@@ -7,6 +7,8 @@
 //! Of those, a grantor that still owes an answer is passed over. Any answer makes up for all earlier ones,
 //! so a grantor that stalls costs a busy peer only the time between two checks. Further grantors get
 //! checks only while all the nearer ones are overdue.
+//!
+//! A peer that pulses takes no turns, as each packet on a resting connection costs a bare acknowledgment.
 
 use std::time::Instant;
 
@@ -21,11 +23,13 @@ use crate::path::{OwedChecks, Path};
 pub struct Checking(Option<DeviceId>);
 
 impl Checking {
-    /// The grantor for the check `number`, if the link has any connection.
+    /// The grantor for the check `number`, if the link has any connection. It is the peer's `own`
+    /// until that has been silent.
     pub fn choose(
         &mut self,
         now: Instant,
         grantors: &mut Grantors,
+        own: Option<DeviceId>,
         number: u64,
     ) -> Option<DeviceId> {
         let way = |path: &Path| grantors.distances.of(path.device) + path.majority_distance;
@@ -35,7 +39,9 @@ impl Checking {
         let is_long = |path: &Path| shortest.is_some_and(|it| is_further(way(path), it));
         let last = grantors.paths().position(|it| self.0 == Some(it.device));
         let turn = |(at, path): &(usize, &Path)| {
-            (is_long(path), path.owed_checks.map(|it| it.latest), Some(*at) <= last)
+            let is_own = own == Some(path.device)
+                && path.owed_checks.is_none_or(|it| now < it.since + path.patience());
+            (!is_own, is_long(path), path.owed_checks.map(|it| it.latest), Some(*at) <= last)
         };
         let (next, _) = grantors.paths().enumerate().min_by_key(turn)?;
         let next = grantors.paths_mut().nth(next)?;

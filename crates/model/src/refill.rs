@@ -40,8 +40,10 @@ pub struct Batch {
     pub renews: bool,
     /// The last leader had the run send through a merger, and this one has yet to answer it.
     pub was_merged: bool,
-    /// How much longer the last answer took than the run's path explains.
-    pub delay_us: u32,
+    /// The run keeps to one grantor, where its notices may wait for the answer to its next check.
+    pub pulses: bool,
+    /// How much longer the last answer took than the run's path explains, unless it waited so.
+    pub delay_us: Option<u32>,
     /// The run has stopped serving, and needs its enrolment no more.
     pub closed: bool,
     /// The run has had no answer, and asks for nothing. It takes no advance until this batch is
@@ -119,6 +121,8 @@ pub enum Pace {
     Direct { gap_us: u16 },
     /// They come through a merger.
     Merged,
+    /// As the first, and so many runs keep that gap that busy ones should [pulse](Batch::pulses).
+    Crowded { gap_us: u16 },
 }
 
 /// Whether a run may go on.
@@ -273,10 +277,15 @@ impl Default for Stops {
 }
 
 impl Pace {
+    /// A gap of this much costs a read more than a way round the leader's queue would.
+    pub const COSTLY: Duration = Duration::from_millis(2);
+
     /// The least time between two batches.
     pub fn gap(self) -> Duration {
         match self {
-            Self::Direct { gap_us } => Duration::from_micros(gap_us.into()),
+            Self::Direct { gap_us } | Self::Crowded { gap_us } => {
+                Duration::from_micros(gap_us.into())
+            }
             Self::Merged => Duration::ZERO,
         }
     }

@@ -126,7 +126,8 @@ pub fn affinity(key: &[u8], peer: DeviceId) -> u64 {
 
 impl Serialize for Routes {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { leaf, published_unix_ms, named, is_revoked, windows, complete, wider, .. } = *self;
+        let Self { leaf, published_unix_ms, named, is_revoked, windows, complete, wider, .. } =
+            *self;
         let (mut scopes, mut places) = (Vec::new(), HashMap::with_capacity(self.mirrors.len()));
         let mut mirrors = Vec::with_capacity(self.mirrors.len());
         for Mirror { name, endpoint, scope, role, distance } in &self.mirrors {

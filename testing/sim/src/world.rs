@@ -91,7 +91,11 @@ impl World {
         if matches!(seed % 11, 3 | 6 | 9) {
             cast.caches = cast.peers[1 + dice.below(cast.peers.len() - 1)..].to_vec();
         }
-        let merging = if seed % 2 == 1 { Merging::Always } else { Merging::WhenCrowded };
+        let merging = match seed % 8 {
+            1 | 3 | 5 | 7 => Merging::Always,
+            4 => Merging::Pulse,
+            _ => Merging::WhenCrowded,
+        };
         let machines = build_machines(&cast, &identities, size, merging, &net, &dice);
         let holders = Process::new("holders", dice.any());
         let (pending, history, next_look) = Default::default();

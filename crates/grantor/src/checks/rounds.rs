@@ -79,10 +79,10 @@ impl Replica {
     /// A silent voter is not asked, or it would return to thousands of questions ahead of its beacons.
     async fn ask_voter(&self, voter: DeviceId, base: Position) -> Option<(DeviceId, StoredStops)> {
         let link = self.members.link(voter, Channel::Beacons)?;
-        link.round_trip()?;
+        let least = link.least_round_trip()?;
         let asked = Instant::now();
         let Response::Stops(reply) = link.call(Request::Stops { base }).await? else { return None };
-        self.checks.on_reply(voter, asked.elapsed());
+        self.checks.on_reply(asked.elapsed().saturating_sub(least));
         Some((voter, reply))
     }
 

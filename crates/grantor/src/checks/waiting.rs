@@ -82,8 +82,8 @@ impl WaitingChecks {
         }
     }
 
-    pub fn on_reply(&self, voter: DeviceId, took: Duration) {
-        self.queue.lock().pacing.on_reply(voter, took);
+    pub fn on_reply(&self, late_by: Duration) {
+        self.queue.lock().pacing.on_reply(late_by);
     }
 
     /// The least time that each peer is to leave between its checks.

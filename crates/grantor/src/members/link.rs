@@ -48,7 +48,7 @@ pub struct Link {
 
 #[derive(Default)]
 struct Shared {
-    round_trip: Mutex<Option<Duration>>,
+    round_trip: Mutex<Option<RoundTrip>>,
     distance: Mutex<Duration>,
     is_held_back: AtomicBool,
     lost: Notify,
@@ -126,7 +126,12 @@ impl Link {
     /// `None` while the other grantor is out of reach or silent. Pings that sat out a silence do not
     /// count: each cut would slow the next election.
     pub fn round_trip(&self) -> Option<Duration> {
-        *self.shared.round_trip.lock()
+        self.shared.round_trip.lock().map(|it| it.smoothed())
+    }
+
+    /// The same with empty queues.
+    pub fn least_round_trip(&self) -> Option<Duration> {
+        self.shared.round_trip.lock().map(|it| it.min())
     }
 
     /// The [distance](countdown_model::distance) to a grantor that answers, and takes part in the group.
@@ -247,7 +252,7 @@ impl Driver {
             }
             let silent = liveness.is_silent();
             timed_ping.take_if(|_| silent);
-            *self.shared.round_trip.lock() = (!silent).then(|| pings.smoothed());
+            *self.shared.round_trip.lock() = (!silent).then_some(*pings);
             if silent == redial.is_terminated() {
                 let dial = silent.then(|| self.route.clone().dial_until_connected().fuse());
                 redial.set(dial.unwrap_or_else(Fuse::terminated));

@@ -8,18 +8,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use countdown_model::RunId;
+use countdown_model::refill::Pace;
 
 /// Each run's delay counts once in a round. That lasts one tick, or at most this many.
 pub const TICK: Duration = Duration::from_millis(20);
 const LONGEST_ROUND: u32 = 10;
 /// Fewer runs cannot form a long queue, as each has only a few batches in flight.
 const MIN_RUNS: usize = 8;
+/// With fewer in a round, late answers are more likely due to distance, which pulses would add to.
+const CROWD: usize = 64;
 /// A healthy leader's answers are up to this late. The rest of a delay is a queue.
 const HARMLESS: Duration = Duration::from_millis(1);
 /// The interval starts from this, and at most doubles in a tick. So one stall hardly opens it.
 const FIRST_STEP: Duration = Duration::from_micros(250);
-/// An interval of this much costs a read more than a merger would.
-const COSTLY: Duration = Duration::from_millis(2);
 /// A unit takes a gap or two to come back into the window. With a wider gap a fast reader would
 /// fall ever further behind, and its waiting reads would keep the leader crowded.
 const MAX_GAP: Duration = Duration::from_millis(20);
@@ -30,6 +31,8 @@ const MAX_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Interval {
     length: Duration,
     delays: BTreeMap<RunId, Duration>,
+    /// How many runs the last round had.
+    runs: usize,
     ticks: u32,
     ticks_without_queue: u32,
 }
@@ -49,7 +52,12 @@ impl Interval {
 
     /// Whether mergers would serve better.
     pub fn is_costly(&self) -> bool {
-        self.length >= COSTLY
+        self.length >= Pace::COSTLY
+    }
+
+    /// Whether pulses would.
+    pub fn is_crowded(&self) -> bool {
+        self.is_costly() && self.runs >= CROWD
     }
 
     /// Starts from the wide end, for a crowd that is known to be coming.
@@ -68,7 +76,8 @@ impl Interval {
             return;
         }
         let mut delays = Vec::from_iter(std::mem::take(&mut self.delays).into_values());
-        let delay = match delays.len() {
+        self.runs = delays.len();
+        let delay = match self.runs {
             ..MIN_RUNS => Duration::ZERO,
             count => *delays.select_nth_unstable(count / 4).1,
         };
@@ -111,7 +120,9 @@ mod tests {
         let mut interval = Interval::default();
         play(&mut interval, 20, 40, 0);
         assert!(interval.gap() == MAX_GAP && interval.is_costly());
-        assert!(interval.hold() > 4 * MAX_GAP);
+        assert!(interval.hold() > 4 * MAX_GAP && !interval.is_crowded());
+        play(&mut interval, 1, CROWD as u64, 0);
+        assert!(interval.is_crowded());
         play(&mut interval, 31, 0, 40);
         assert!(interval.gap() < MS / 50 && !interval.is_costly());
     }

@@ -53,6 +53,9 @@ use turns::{Burden, Burdens, Payer, UNCOMMITTED_BYTES};
 /// What batches may have uncommitted: the updates for thirteen of the largest.
 const BATCH_ROOM: usize = 13 * limits::BATCH_LINES * size_of::<Update>();
 
+/// Forwarded batches for which the lock is taken once.
+const DECIDED_TOGETHER: usize = 8;
+
 /// A command's result, and the position of its entry.
 pub type Executed = (Position, Result<Done, Refusal>);
 
@@ -266,8 +269,9 @@ impl Office {
             _ => None,
         };
         // A follower cannot be made to wait, so without room its peers have to repeat their batches.
-        for batch in batches.iter().take_while(|_| self.has_room()).filter_map(batch) {
-            self.decide(&Delivery { via: Via::Follower(from), batches: vec![batch] });
+        for few in batches.chunks(DECIDED_TOGETHER).take_while(|_| self.has_room()) {
+            let batches = few.iter().filter_map(batch).collect();
+            self.decide(&Delivery { via: Via::Follower(from), batches });
         }
     }
 

@@ -43,6 +43,9 @@ pub enum Merging {
     /// Keeps peers from dialling each other, for tests that cut them off. At the full load the median
     /// read then waits ten times as long. See `journal/timing-mergers.md`.
     Never,
+    /// The same, and busy peers pulse at any load. That saves packets, but costs most refills a second
+    /// round trip. So it is only for tests. See `journal/one-packet-each-way.md`.
+    Pulse,
 }
 
 /// What the leader must tell its peers.

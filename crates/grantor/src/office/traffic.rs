@@ -37,6 +37,7 @@ pub enum ForMerger {
 pub struct Traffic {
     network: Arc<dyn Network>,
     interval: Interval,
+    always_pulses: bool,
     seating: Seating,
     reviewed: Instant,
     /// Leaves out the runs that send directly.
@@ -53,6 +54,7 @@ impl Traffic {
         Self {
             network,
             interval,
+            always_pulses: merging == Merging::Pulse,
             seating: Seating::new(merging),
             reviewed: Instant::now(),
             ways,
@@ -85,9 +87,11 @@ impl Traffic {
     }
 
     pub fn pace(&self, via: Via) -> Pace {
+        let gap_us = self.gap().as_micros().try_into().unwrap_or(u16::MAX);
         match via {
             Via::Merger(_) => Pace::Merged,
-            _ => Pace::Direct { gap_us: self.gap().as_micros().try_into().unwrap_or(u16::MAX) },
+            _ if self.always_pulses || self.interval.is_crowded() => Pace::Crowded { gap_us },
+            _ => Pace::Direct { gap_us },
         }
     }
 
@@ -107,11 +111,14 @@ impl Traffic {
         if matches!(via, Via::Follower(_)) || ledger.address_of(device, batch.run).is_none() {
             return;
         }
-        let (delay, is_merged) = (Duration::from_micros(batch.delay_us.into()), via != Via::Direct);
+        let delay = Duration::from_micros(batch.delay_us.unwrap_or_default().into());
         let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
-        let (is_near, was_merged) = (batch.near, batch.was_merged);
+        // A merger would save a run that pulses no packet.
+        let (is_near, was_merged) =
+            (batch.near && !batch.pulses, batch.was_merged && !batch.pulses);
+        let is_merged = via != Via::Direct;
         let arrival = Arrival { from, is_near, is_merged, was_merged, delay, reports };
-        if self.seating.on_batch(now, arrival) && !is_merged {
+        if self.seating.on_batch(now, arrival) && !is_merged && batch.delay_us.is_some() {
             self.interval.sample(batch.run, delay);
         }
         if self.seating.inherits_crowd() {

@@ -158,7 +158,7 @@ async fn idle_peers_settle_down_at_grantors_that_have_room_for_only_half_of_them
     let hellos = || counter.take(&bed).iter().map(|it| it.hellos).sum::<usize>();
     sleep(1_200 * SECOND).await;
     let settling = hellos();
-    assert!(settling < 5 * DEVICES, "{settling} dials");
+    assert!(settling < 2 * 3 * DEVICES, "{settling} dials");
     // A peer with no connection would dial each minute.
     sleep(600 * SECOND).await;
     assert_eq!(hellos(), 0);

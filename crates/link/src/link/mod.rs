@@ -52,6 +52,8 @@ pub struct Link<C> {
     followed: BTreeSet<CapId>,
     /// The run has sent a batch, so it must hear of every move.
     refilling: bool,
+    /// Its latest batch said that it keeps to one grantor of its own.
+    pulses: bool,
     /// The latest batch and when it left, until it is answered.
     unanswered: Option<(u64, Instant)>,
     /// When the last notice came, or the lack of one was last acted on.
@@ -120,6 +122,7 @@ impl<C> Link<C> {
             checking: Checking::default(),
             followed: BTreeSet::new(),
             refilling: false,
+            pulses: false,
             unanswered: None,
             noticed: now,
             logged: (0, 0),
@@ -202,6 +205,10 @@ impl<C> Link<C> {
             self.on_work(now);
         }
         self.refilling = true;
+        if batch.pulses && !self.pulses {
+            self.change_seat(None);
+        }
+        self.pulses = batch.pulses;
         let Some(current) = self.current else { return };
         self.unanswered = Some((batch.sequence, now));
         self.owed_since.get_or_insert(now);
@@ -210,7 +217,8 @@ impl<C> Link<C> {
 
     /// Sends `check`, or drops it if there is no path.
     pub fn check(&mut self, now: Instant, check: Check) {
-        let chosen = self.checking.choose(now, &mut self.grantors, check.number);
+        let own = self.current.filter(|_| self.pulses);
+        let chosen = self.checking.choose(now, &mut self.grantors, own, check.number);
         self.outputs.extend(chosen.map(|device| Output::Send(device, ToGrantor::Check(check))));
     }
 
@@ -396,7 +404,7 @@ impl<C> Link<C> {
             FromGrantor::Merge { run } if is_current => {
                 self.outputs.push_back(Output::Merge(Some((grantor.endpoint.clone(), run))));
             }
-            FromGrantor::Seat(seat) if is_current => self.change_seat(Some(seat)),
+            FromGrantor::Seat(seat) if is_current && !self.pulses => self.change_seat(Some(seat)),
             // The rest comes from a grantor that was left, and the move has made up for it.
             _ => {}
         }

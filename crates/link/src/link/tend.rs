@@ -175,10 +175,14 @@ impl<C> Link<C> {
     /// Moves to the best path. All work starts over there, so nothing in flight is lost.
     fn choose(&mut self, now: Instant) {
         let must_prove = self.path().is_some_and(|path| !path.is_sound());
+        // Each link has its own order, so peers that pulse spread evenly.
+        let leader = self.leader().filter(|_| self.pulses && !self.is_dozing(now));
+        let own = leader.and_then(|leader| self.grantors.first_beside(leader));
         let merit = |it: &&Path| {
             let is_near = self.is_peer || !self.grantors.is_far(it.device);
             let is_alone = it.leads() && self.grantors.stand_ins(it.device).next().is_none();
             let is_wanted = is_near && (it.leads() == self.is_peer || is_alone);
+            let is_wanted = own.map_or(is_wanted, |own| it.device == own);
             (it.merit(is_wanted, must_prove), is_near, Some(it.device) == self.current)
         };
         let best = self.grantors.paths().max_by_key(merit).map(|path| path.device);

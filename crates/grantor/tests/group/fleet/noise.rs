@@ -9,7 +9,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-pub const PACKETS_A_SECOND: u32 = 70_000;
 /// The mean delay between two machines, and what an idle grantor's tunnel adds.
 const JITTER: Duration = Duration::from_micros(600);
 const TUNNEL: Duration = Duration::from_micros(800);
@@ -21,6 +20,7 @@ const DELAYED_ACK: Duration = Duration::from_millis(40);
 
 pub struct Noise {
     random: StdRng,
+    packets_a_second: u32,
     decided_at: Instant,
     /// What each grantor has passed, bare acknowledgments too.
     pub packets: BTreeMap<DeviceId, u64>,
@@ -33,11 +33,12 @@ pub struct Noise {
 }
 
 impl Noise {
-    pub fn new(seed: u64, starved: impl Iterator<Item = DeviceId>) -> Self {
+    pub fn new(seed: u64, packets_a_second: u32, starved: impl Iterator<Item = DeviceId>) -> Self {
         let (packets, loads, unacknowledged) = Default::default();
         let stops = starved.map(|device| (device, [Instant::now(); 2])).collect();
         Self {
             random: StdRng::seed_from_u64(seed),
+            packets_a_second,
             decided_at: Instant::now(),
             packets,
             stops,
@@ -63,7 +64,7 @@ impl Noise {
         let (load, at) = self.loads.entry(grantor).or_insert((0.0, Instant::now()));
         *load = *load * (-20.0 * at.elapsed().as_secs_f64()).exp() + 20.0 * f64::from(packets);
         *at = Instant::now();
-        let idle = (1.0 - *load / f64::from(PACKETS_A_SECOND)).max(0.12);
+        let idle = (1.0 - *load / f64::from(self.packets_a_second)).max(0.12);
         about(&mut self.random, TUNNEL.div_f64(idle))
     }
 
