@@ -2,7 +2,7 @@
 //!
 //! | Query | Is answered | By |
 //! |---|---|---|
-//! | Routes | From a copy of the little that they need | Several threads. Only one takes wide questions |
+//! | Routes | From a copy of the little that they need | Several threads |
 //! | [One record](Query::reads_one_record) | Under the state's lock | One thread, which also makes those copies |
 //! | [Every record](Query::reads_every_record) | From a copy of the ledger | [`crate::surveys`] |
 //! | Any other, such as a page | From a copy of the ledger, which all that wait share | Another thread |
@@ -41,8 +41,7 @@ type Replier = oneshot::Sender<Result<Answer, Refusal>>;
 #[derive(Default)]
 pub struct Queries {
     look_ups: Queue<Query>,
-    /// The usual ones, and the wide ones. Readers in trouble ask those, which must not add to the trouble.
-    searches: [Queue<(RouteTable, SharePath, Breadth)>; 2],
+    searches: Queue<(RouteTable, SharePath, Breadth)>,
     pages: Queue<Query>,
     pub homes: Homes,
     pub distances: Distances,
@@ -79,11 +78,10 @@ impl Queries {
     }
 
     /// Several threads may do this at once.
-    pub async fn search_routes(&self, are_wide: bool) {
-        let searches = &self.searches[usize::from(are_wide)];
+    pub async fn search_routes(&self) {
         loop {
-            searches.until_any().await;
-            if let Some((by, ((table, path, breadth), reply))) = searches.pop() {
+            self.searches.until_any().await;
+            if let Some((by, ((table, path, breadth), reply))) = self.searches.pop() {
                 let tells_home = breadth == Breadth::First && table.may_refill_early;
                 let routes = table.routes_by(&path, breadth, &self.distances.from(by));
                 tells_home.then(|| self.homes.expect(&routes));
@@ -133,9 +131,7 @@ impl Queries {
         });
         // A thread that is woken under the lock may take the core from the lock's holder.
         answers.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
-        for (by, search @ (.., breadth), reply) in searches {
-            self.searches[usize::from(breadth > Breadth::Usual)].push(by, search, reply);
-        }
+        searches.into_iter().for_each(|(by, search, reply)| self.searches.push(by, search, reply));
         held
     }
 }

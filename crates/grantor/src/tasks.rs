@@ -39,10 +39,9 @@ impl Replica {
         let this = self.clone();
         let read_pages = async move { this.queries.read_pages(&this.core.state).await };
         tasks.spawn_on(read_pages, &threads.pages);
-        let usual = threads.routes.iter().map(|thread| (thread, false));
-        for (thread, are_wide) in usual.chain([(&threads.routes[0], true)]) {
+        for thread in &threads.routes {
             let this = self.clone();
-            tasks.spawn_on(async move { this.queries.search_routes(are_wide).await }, thread);
+            tasks.spawn_on(async move { this.queries.search_routes().await }, thread);
         }
         let this = self.clone();
         tasks.spawn_on(async move { this.tell_subscribers().await }, &threads.look_ups);
