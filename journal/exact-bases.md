@@ -45,13 +45,15 @@ The index is not synced. A power cut can lose an "arriving" row and keep its mar
 
 ## What random histories found
 
-`editing::histories` plays three artists, a job and two owners against a model that knows only the manual. Its first sweeps found six faults that no written test had:
+`editing::histories` plays three artists, a job and two owners against a model that knows only the manual. Its first sweeps found eight faults that no written test had:
 
 - An artist renames a file, a colleague deletes it, and she runs a routine `get` before she submits. The update forgot the old name, since both sides lacked it, and the new name passed for a new file. The copy now remembers those bytes until its next whole `submit`, and asks. A file that was also edited is new work.
 - An update forgot a file only if the share had nothing on its way. With a file in place of its folder, `submit` called it missing for ever. The same held where both sides had put a folder in a file's place, which was seen by reading.
 - A file was moved into a new folder of its own name, after a colleague had deleted it. The check that the version changes the old path was met by that folder.
 - The group refused a delivery of a `chmod`, and the receiver then found those bytes in the share and took it for published. Its folder got the bit, and every later change of that file was refused. A revoked writer could have caused that before.
 - No file could take the name of a folder that only a second owner had shared.
+- An artist deleted a file that a colleague had changed and deleted first. That passed as the same change, and so counted as her own to take back, which a backup then did. A submission with any such repeat now counts as nobody's own. One that is killed behind its commit does not learn of repeats, so there the gap remains.
+- A folder that is behind [still refuses some changes of kind](bugs/folder-that-is-behind-keeps-a-name.md).
 - After a kill, a folder's "leaving" row hid the "arriving" row of the file that took its name, and so a deletion of that file.
 
 ## Old bytes

@@ -210,6 +210,13 @@ impl Fetched {
         self.record.lock().end_renames();
     }
 
+    /// Notes that others may have made the submitted changes at `paths` first. Undoing those then undoes theirs.
+    pub fn on_overtaken(&self, paths: &[SharePath]) -> Result<(), Refusal> {
+        let mut record = self.record.lock();
+        paths.iter().for_each(|path| record.end_own_past(self.guard.place(path)));
+        record.save()
+    }
+
     /// Call it before the record has the change.
     fn on_own_change(&self, path: &SharePath, content: Option<Content>) {
         let had = self.contents(path);

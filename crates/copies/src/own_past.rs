@@ -20,16 +20,22 @@ impl Record {
 
     /// Notes that the copy has delivered these bytes there, or with `None` a deletion.
     pub fn on_own_change(&mut self, (place, had): Had, hash: Option<Hash>) {
-        let (place, last) = (place.of_own_past(), last(had));
-        if !self.has(place, last.delivered()) {
-            let all = Vec::from_iter(self.marks_at(place));
-            all.into_iter().for_each(|(_, mark, _)| self.remove(place, mark));
+        let last = last(had);
+        if !self.has(place.of_own_past(), last.delivered()) {
+            self.end_own_past(place);
         }
+        let place = place.of_own_past();
         self.remove(place, last.delivered());
         if last != Mark::FOLDER {
             self.add(place, last.past());
         }
         self.add(place, hash.map_or(Mark::FOLDER, Mark::file).delivered());
+    }
+
+    /// For a change that someone else may have made first.
+    pub fn end_own_past(&mut self, place: Place) {
+        let all = Vec::from_iter(self.marks_at(place.of_own_past()));
+        all.into_iter().for_each(|(_, mark, _)| self.remove(place.of_own_past(), mark));
     }
 
     /// Drops the marks of a folder, or else of a file, that both the copy and the share have lost. If the user

@@ -165,6 +165,17 @@ fn a_copy_takes_back_its_own_changes_unasked_until_a_colleague_has_built_on_them
 }
 
 #[test]
+fn a_deletion_that_a_colleague_made_first_is_not_the_copys_own_to_take_back() {
+    let cluster = studio(0);
+    let (_, ana) = (fetched(&cluster), cluster.agent(1));
+    ben_works(&cluster);
+    remove(&cluster, "ana/a/two");
+    ana.ok("submit ana --delete");
+    write(cluster.path("ana/a/two"), "a/two");
+    assert_says(&ana.refused(2, "submit ana"), &["a/two", "--allow-revert"]);
+}
+
+#[test]
 fn a_duplicate_of_a_copy_brings_back_no_deleted_file_even_if_it_is_edited() {
     let cluster = studio(0);
     let (_, ana, ben) = (fetched(&cluster), cluster.agent(1), cluster.agent(2));

@@ -291,7 +291,13 @@ impl Client {
         if is_whole {
             copy.on_all_submitted();
         }
-        spawn_blocking(move || copy.on_submitted(&done, &deleted)).await.map_err(stopped)??;
+        // A receiver says only how many of the changes were there already.
+        let has_repeats = delivered.unchanged > 0 || delivered.deleted < deleted.len() as u64;
+        let tasks = parts.iter().flat_map(|it| &it.tasks).filter(|_| has_repeats);
+        let overtaken = Vec::from_iter(tasks.map(|it| it.path().clone()));
+        let record =
+            move || copy.on_submitted(&done, &deleted).and_then(|()| copy.on_overtaken(&overtaken));
+        spawn_blocking(record).await.map_err(stopped)??;
         self.await_parts(cap, parts, &options).await?;
         sending.forget();
         Ok(delivered)
