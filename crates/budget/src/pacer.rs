@@ -134,7 +134,10 @@ impl Pacer {
 
     /// Whether the grantors have owed that for so long that something must be wrong.
     pub fn is_cut_off(&self, now: Time) -> bool {
-        self.owed_since().is_some_and(|since| since + self.patience() <= now)
+        // A grantor has since been reached, so it was likely an election, which no other peer is spared.
+        // The new leader must then commit twice, and readers that moved would only split their windows.
+        let patience = self.patience() * if self.awaits_recovery() { 3 } else { 1 };
+        self.owed_since().is_some_and(|since| since + patience <= now)
     }
 
     /// Whether the grantors owe nothing that would explain why a read has waited in vain.
@@ -349,5 +352,18 @@ mod tests {
         }
         let uneven = (0..300).map(|answer| if answer % 30 == 0 { 10 } else { 150 });
         assert_eq!(judged(Pace::Direct { gap_us: 0 }, uneven), (true, false));
+    }
+
+    #[test]
+    fn a_run_that_reaches_a_new_leader_is_not_cut_off_while_that_takes_office() {
+        for (reaches, patiences) in [(false, 1), (true, 3)] {
+            let mut pacer = Pacer::new(MS);
+            pacer.on_send(Time::ZERO, 1);
+            if reaches {
+                pacer.on_new_connection(Some(MS));
+            }
+            let at = patiences * pacer.patience();
+            assert_eq!([at - MS, at].map(|now| pacer.is_cut_off(now)), [false, true]);
+        }
     }
 }

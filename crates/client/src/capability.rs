@@ -20,7 +20,7 @@ use crate::cache::{Lru, lru, trim};
 use crate::earlier_listings::EarlierListings;
 use crate::following::VersionFeed;
 use crate::handles::Handles;
-use crate::joint::Joint;
+use crate::joint::{self, Joint};
 use crate::listing::Listings;
 use crate::newest::Opened;
 use crate::peers::{Payer, Pool, Request};
@@ -69,7 +69,7 @@ struct Shared {
     leaves: Option<Arc<dyn Payer>>,
     /// Set by the first routes. `None` if the capability is pinned.
     feed: OnceLock<Option<VersionFeed>>,
-    joint: OnceLock<Joint>,
+    joint: OnceLock<Joint<Capability>>,
 }
 
 /// What is remembered of one version.
@@ -309,16 +309,25 @@ impl Capability {
     }
 
     /// Makes this handle, which must be unused, a joint one.
-    pub(crate) fn joining(self, parts: Vec<(Scope, Self)>) -> Result<Self, Refusal> {
-        let joint = Joint::new(parts, self.leaf_status())?;
+    pub(crate) fn joining(self, joint: Joint<Self>) -> Self {
         self.shared.joint.get_or_init(|| joint);
-        Ok(self.viewing(self.new_view(None)))
+        self.viewing(self.new_view(None))
     }
 
     /// None for an ordinary handle.
     pub(crate) fn parts(&self) -> impl Iterator<Item = (&Scope, &Self)> {
         let scopes = self.shared.joint.get().into_iter().flat_map(|it| &it.parts).map(|it| &it.0);
         scopes.zip(&self.view.parts)
+    }
+
+    /// The part that has `path`, as the view holds it. `None` for an ordinary handle.
+    pub(crate) fn covering(&self, path: &SharePath) -> Option<&Self> {
+        joint::covering(self.parts(), path)
+    }
+
+    /// The part that asks peers about `path`.
+    pub(crate) fn part_for(&self, path: &SharePath) -> Option<&Self> {
+        self.covering(path).or_else(|| self.parts().find(|it| it.0.reveals(path)).map(|it| it.1))
     }
 
     pub(crate) fn is_joint(&self) -> bool {

@@ -11,10 +11,12 @@ use countdown_model::{CapId, Hash, Name, Refusal};
 use countdown_wire::{Group, Home, Network, again_if_paused};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::fetcher::Leaves;
 use crate::handles::Handles;
+use crate::joint::Joint;
 use crate::newest::Opened;
 use crate::peers::Pool;
 use crate::status::{LeafStatus, Subject};
@@ -162,8 +164,23 @@ impl Client {
         }
         let Inner { group, pool, cache_dir, opened, .. } = &*self.0;
         let (group, pool, opened) = (group.clone(), pool.clone(), opened.clone());
-        Capability::new(last, group, pool, cache_dir.as_deref(), opened, Weak::new(), None)
-            .joining(parts.into_iter().map(|(terms, part)| (terms.scope, part)).collect())
+        let whole =
+            Capability::new(last, group, pool, cache_dir.as_deref(), opened, Weak::new(), None);
+        // A cache cannot tell whose bytes it has, so the whole ends with any of the parts.
+        let mut watchers = JoinSet::new();
+        for (_, part) in &parts {
+            let (part, status) = (part.clone(), whole.leaf_status().clone());
+            watchers.spawn(async move {
+                let announced = async { part.feed()?.versions.after(u64::MAX).await.err() };
+                tokio::select! {
+                    () = part.leaf_status().revoked() => {}
+                    Some(_) = announced => {}
+                }
+                status.learn_ended();
+            });
+        }
+        let parts = parts.into_iter().map(|(terms, part)| (terms.scope, part)).collect();
+        Ok(whole.joining(Joint::new(parts, watchers)?))
     }
 
     /// Whether the link whose secret has this hash is live, and which capability it stands for.

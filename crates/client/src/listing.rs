@@ -8,12 +8,13 @@ use countdown_content::{Entry, FileEntry, Kind, Listing, Proven, read_own_page, 
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Frames, Hash, Refusal, Scope, SharePath};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
 use crate::Capability;
 use crate::cache::{Lru, Weighted, launch, lru, trim};
 use crate::disk_cache::DiskCache;
+use crate::joint::merge_all;
 use crate::listed::{Listed, MAX_ENTRIES, find};
 
 /// Past this many folders the oldest count of look-ups starts again.
@@ -296,6 +297,23 @@ impl Capability {
             memory.keep(path, listed.clone(), listed.0.weight());
         }
         listed
+    }
+
+    /// What any part of a joint handle shows of `path`. Each pays for its own listing.
+    fn list_parts<'a>(
+        &'a self,
+        path: &'a SharePath,
+        most_pages: u64,
+    ) -> BoxFuture<'a, Result<Option<Spelled>, Refusal>> {
+        Box::pin(async move {
+            let showing = match self.parts().find(|it| it.0.covers_all(path)) {
+                Some(whole) => vec![whole],
+                None => self.parts().filter(|it| it.0.reveals(path)).collect(),
+            };
+            let list = async |part: Self| part.list_within(path, most_pages).await;
+            let listings = showing.iter().map(|it| list(it.1.in_manner_of(self)));
+            merge_all(join_all(listings).await, path)
+        })
     }
 
     /// An earlier version's listing of `path`, if the folder above shows that it still holds. That

@@ -9,6 +9,7 @@ use countdown_host::disk_queue::Queued;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, ShareId};
+use countdown_scheduler::timing::OVERDUE;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{spawn_blocking, yield_now};
@@ -23,8 +24,6 @@ const OWN_THREADS: usize = 8;
 
 /// Once a read has been at its disk for this long, the share's readers are better off at another copy.
 const STALL: Duration = Duration::from_millis(500);
-/// After this long, operators are told too.
-const HANG: Duration = Duration::from_secs(5);
 
 /// Shares out the threads that wait for disks, so that a share whose disk hangs leaves some to the
 /// others. It also sees how long they have waited.
@@ -64,8 +63,9 @@ impl Threads {
         self.calls.lock().open.values().next().map_or(Duration::ZERO, |it| it.0.elapsed())
     }
 
+    /// Whether operators should hear of it, as readers have given that read up.
     pub fn hangs(&self) -> bool {
-        self.longest_wait() >= HANG
+        self.longest_wait() >= OVERDUE
     }
 
     async fn take(&self, share: ShareId) -> Thread {

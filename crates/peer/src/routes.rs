@@ -1,17 +1,12 @@
 //! Asks a grantor for a new reader's routes, which saves the reader a dial over a long link.
 
-use std::time::Duration;
-
 use countdown_model::CapId;
 use countdown_model::group::{Call, Errand, Reply};
 use countdown_wire::{Connection, Group};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 /// They share a connection with refills. A reader that is turned away has asked the grantors too.
 const AT_ONCE: usize = 32;
-/// By then the reader has had its own answer.
-const LIMIT: Duration = Duration::from_secs(2);
 
 pub struct Errands(Semaphore);
 
@@ -23,13 +18,12 @@ impl Default for Errands {
 
 impl Errands {
     pub async fn run(&self, group: &Group, mut connection: Connection, cap: CapId, nonce: u64) {
-        let Ok(_place) = self.0.try_acquire() else { return };
+        let Ok(place) = self.0.try_acquire() else { return };
         let errand = Errand { reader: connection.remote, cap, nonce };
-        let pass_on = async {
-            if let Ok(Reply::Signed(routes)) = group.call(Call::RoutesFor(errand)).await {
-                connection.writer.send(&routes).await.ok();
-            }
-        };
-        timeout(LIMIT, pass_on).await.ok();
+        if let Ok(Reply::Signed(routes)) = group.call(Call::RoutesFor(errand)).await {
+            // A reader that does not read must not keep it.
+            drop(place);
+            connection.writer.send(&routes).await.ok();
+        }
     }
 }

@@ -477,6 +477,16 @@ fn a_reader_keeps_up_when_its_path_or_its_own_machine_slows_down() {
 }
 
 #[test]
+fn a_quick_peer_that_names_an_endless_pace_holds_up_no_read() {
+    let mut reader = Reader::new(1, Role::Copy, &[2]);
+    reader.offer(100, 5);
+    reader.scheduler.on_pace(reader.peers[0].connections[0], LEAF, Duration::MAX, reader.now());
+    reader.offer(3_000, 5);
+    reader.settle();
+    assert_eq!(reader.late(0, 50), 0);
+}
+
+#[test]
 fn a_surge_of_a_third_beyond_the_peer_refuses_nothing() {
     let mut reader = Reader::new(1, Role::Copy, &[4]);
     reader.offer(8_000, 3);
@@ -736,8 +746,9 @@ fn a_dial_that_fails_at_once_ends_an_excuse_and_one_that_times_out_does_not() {
 }
 
 #[test]
-fn news_reviews_no_more_of_thousands_of_reads_than_of_ten() {
-    for (reads, reviews) in [(10, 40 * 8), (5_000, 40 * 8)] {
+fn news_reviews_no_more_of_thousands_of_reads_than_of_ten_and_a_tick_an_eighth() {
+    // A tick also looks at 32 at each end, of which 8 have their turn anyway.
+    for (reads, reviews) in [(10, (10, 40 * 8)), (5_000, (5_000 / 8 + 64 - 8, 40 * 8))] {
         let mut reader = Reader::new(1, Role::Copy, &[1]);
         reader.peers[0].is_frozen = true;
         (0..reads).for_each(|_| reader.read(Manner::Patient, 1_000, 0));

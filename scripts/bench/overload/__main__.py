@@ -40,6 +40,8 @@ class Case(NamedTuple):
     copies: str = "12"
     shots: int = 10
     grantors_ms: int = 0
+    # What a segment costs the grantors, which then share one core.
+    grantor_packet_us: int = 0
     is_pinned: bool = True
     phases: list[Phase] = SURGES
 
@@ -51,6 +53,7 @@ CASES = {
     "links": Case(7_000, kib=16, servers=", up_mbit = 100", is_pinned=False),
     "links-crowd": Case(7_000, jobs=200, kib=16, servers=", up_mbit = 100", is_pinned=False),
     "grantors": Case(10_000, grantors_ms=40, is_pinned=False),
+    "grantors-full": Case(7_000, grantor_packet_us=250, is_pinned=False),
     "cold": COLD,
 }
 
@@ -80,9 +83,11 @@ def pin_servers(run: Path) -> None:
 def play(args: argparse.Namespace, work: Path, case: Case) -> dict[str, Any]:
     run = Path(tempfile.mkdtemp(dir=work))
     (run / "scenario.toml").write_text(scenario(case, args.seed))
-    cores = {"SERVER_CORES": SERVERS, "GRANTOR_CORES": GRANTORS, "ALL_CORES": CORES}
+    grantors = GRANTORS[:1] if case.grantor_packet_us else GRANTORS
+    cores = {"SERVER_CORES": SERVERS, "GRANTOR_CORES": grantors, "ALL_CORES": CORES}
     env = os.environ | {name: ",".join(map(str, it)) for name, it in cores.items()}
     env |= {"LD_PRELOAD": str(work / "cost.so"), "PACKET_US": str(PACKET_US * case.is_pinned)}
+    env["GRANTOR_PACKET_US"] = str(case.grantor_packet_us)
     command = [args.programs / "countdown-lab", "run", run / "scenario.toml", "--scratch", run]
     command += ["--out", run / "out"]
     lab = subprocess.Popen(

@@ -1,5 +1,5 @@
 // LD_PRELOAD for the benchmark beside it. Pins the lab's serving peers, plain servers and grantors to their cores, and makes each
-// server burn PACKET_US of processor time for each TCP segment that it sends or receives, acknowledgments included.
+// server burn PACKET_US of processor time for each TCP segment that it sends or receives, acknowledgments included. Grantors burn GRANTOR_PACKET_US.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -26,7 +26,10 @@ static void pin(const char *variable) {
 
 __attribute__((constructor)) static void begin(int count, char **words) {
   for (int i = 1; i < count; i++) {
-    if (!strcmp(words[i], "grantor")) return pin("GRANTOR_CORES");
+    if (!strcmp(words[i], "grantor")) {
+      cost_ns = 1000 * atof(getenv("GRANTOR_PACKET_US"));
+      return pin("GRANTOR_CORES");
+    }
     if (strcmp(words[i], "serve") && strcmp(words[i], "plain")) continue;
     pin(strcmp(words[i], "plain") ? "ALL_CORES" : "SERVER_CORES");
     cost_ns = 1000 * atof(getenv("PACKET_US"));

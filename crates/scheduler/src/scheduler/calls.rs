@@ -35,6 +35,7 @@ impl<R: Clone> Scheduler<R> {
             ticks: 0,
             ticked_at: None,
             reviews: 0,
+            tick_reviews: 0,
             served_at: None,
         }
     }
@@ -153,9 +154,9 @@ impl<R: Clone> Scheduler<R> {
         self.pool[peer].served
     }
 
-    /// The work that news has cost since the last tick, in looks at one candidate of one read.
-    pub fn reviews(&self) -> usize {
-        self.reviews
+    /// The work of the last tick, and that of news since, in looks at one candidate of one read.
+    pub fn reviews(&self) -> (usize, usize) {
+        (self.tick_reviews, self.reviews)
     }
 
     /// Connects to `peer`, and tells it to expect about this many reads.

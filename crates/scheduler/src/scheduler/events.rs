@@ -161,6 +161,8 @@ impl<R: Clone> Scheduler<R> {
     pub fn on_pace(&mut self, id: ConnectionId, cap: CapId, pace: Duration, now: Instant) {
         let Some(leaf) = self.leaves.get_mut(&cap) else { return };
         let (pacer, has_crowd) = (&mut leaf.lane_mut(id.peer).pacer, !pace.is_zero());
+        // A peer that names a longer one could keep reads from leaving while it seemed quick.
+        let pace = pace.min(MAX_STALL / 2);
         (pacer.pace, pacer.cleared_at) = (has_crowd.then_some(pace), (!has_crowd).then_some(now));
         self.pump(cap, id.peer, now);
     }

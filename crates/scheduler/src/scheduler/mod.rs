@@ -36,6 +36,8 @@ pub struct Scheduler<R> {
     ticked_at: Option<Instant>,
     /// What news has cost since the last tick began, or an outage ended.
     reviews: usize,
+    /// What that tick itself cost.
+    tick_reviews: usize,
     /// When any peer last served a read.
     served_at: Option<Instant>,
 }

@@ -37,6 +37,7 @@ impl<R: Clone> Scheduler<R> {
         self.reviews = 0;
         self.ticks += 1;
         self.review_all(true, now);
+        self.tick_reviews = std::mem::take(&mut self.reviews);
         self.level_backlogs(now);
         self.stale(now).into_iter().for_each(|id| self.tell(id, Event::Shed, now));
         self.promote_passed_over(now);
@@ -86,7 +87,7 @@ impl<R: Clone> Scheduler<R> {
                 .get(&id)
                 .filter(|read| !is_quiet(read))
                 .map_or(1, |read| read.wanted.candidates.len());
-            it.reviews += if is_tick { 0 } else { cost };
+            it.reviews += cost;
             it.review(id, now);
         });
         self.backlogs().into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
