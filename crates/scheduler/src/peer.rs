@@ -7,7 +7,7 @@ use countdown_model::{Backoff, DeviceId, excuse_for};
 use crate::site::Site;
 use crate::speed::{Pace, Wait};
 use crate::timing::{
-    CROWDED, MAX_AVOID, MAX_STALL, MIN_AVOID, MIN_GAIN, OVERDUE, PING_AFTER, RETRY,
+    CROWDED, MAX_AVOID, MAX_STALL, MIN_AVOID, MIN_GAIN, OVERDUE, PEER_QUEUE, PING_AFTER, RETRY,
 };
 
 /// From [`crate::Scheduler::add_peer`].
@@ -76,6 +76,8 @@ pub struct Peer {
     pub delay: Wait,
     /// What the latest of those took beyond the round trip. After a stall that is little, unlike in a queue.
     pub lag: Duration,
+    /// Its longest recent silence with many requests out, and when that ended. A queue brings answers steadily.
+    stall: Option<(Duration, Instant)>,
     pub pace: Pace,
     pub served: u64,
     /// When it last served a read, or a slow reply of its grew.
@@ -115,6 +117,7 @@ impl Peer {
             site: Site::default(),
             delay: Wait::default(),
             lag: Duration::ZERO,
+            stall: None,
             pace: Pace::default(),
             served: 0,
             progress_at: None,
@@ -137,6 +140,19 @@ impl Peer {
         self.answered_send = self.answered_send.max(Some(sent_at));
         self.redial.reset();
         self.on_round_trip(now - sent_at);
+    }
+
+    /// Something has come after a wait of `quiet`.
+    pub fn on_heard(&mut self, quiet: Duration, now: Instant) {
+        self.heard_at = Some(now);
+        let quiet = quiet.saturating_sub(self.round_trip.unwrap_or_default());
+        if quiet >= self.stall(now).max(PEER_QUEUE) {
+            self.stall = Some((quiet.min(MAX_STALL / 2), now));
+        }
+    }
+
+    pub fn stall(&self, now: Instant) -> Duration {
+        self.stall.filter(|(_, at)| now < *at + MAX_STALL).unwrap_or((Duration::ZERO, now)).0
     }
 
     /// Whether it does not answer, and may well do so yet.

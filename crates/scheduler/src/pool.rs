@@ -112,7 +112,7 @@ impl<R> Pool<R> {
     /// An answer that has waited for more than the peer's queue shows only that this is no longer than it `took`.
     pub fn sample_lag(&mut self, id: PeerId, took: Duration, is_exact: bool, now: Instant) {
         let peer = &mut self.peers[id.0];
-        let lag = took.saturating_sub(peer.round_trip.unwrap_or_default());
+        let lag = took.saturating_sub(peer.round_trip.unwrap_or_default() + peer.stall(now));
         if is_exact || lag < peer.lag {
             peer.lag = lag;
             self.late = (lag > PING_AFTER).then_some((lag, now)).or(self.late);

@@ -52,6 +52,8 @@ struct Job {
     weight: u64,
     /// How long its answers queue on its own path, after they have left the peer.
     delay_ms: u64,
+    /// Its path passes answers on only this often, as a tunnel that seldom gets a processor does.
+    hold_ms: u64,
     /// With the millisecond in which each arrives.
     coming: VecDeque<(u64, ConnectionId, Message)>,
 }
@@ -88,6 +90,7 @@ impl Farm {
                 leaves: 1,
                 weight: 1,
                 delay_ms: 0,
+                hold_ms: 1,
                 coming: VecDeque::new(),
             }
         };
@@ -134,7 +137,11 @@ impl Farm {
                 {
                     let job = &mut self.jobs[job];
                     *served += u64::from(matches!(it, Message::Reply(_)));
-                    job.coming.push_back((self.ms + job.delay_ms, to, it));
+                    job.coming.push_back((
+                        (self.ms + job.delay_ms).next_multiple_of(job.hold_ms),
+                        to,
+                        it,
+                    ));
                 }
             }
             (0..self.jobs.len()).for_each(|job| self.deliver(job));
@@ -320,4 +327,21 @@ fn the_backlog_of_an_overload_keeps_few_of_the_later_reads_waiting() {
     assert!(100 * quick >= 90 * all, "{quick} of {all}");
     farm.offer(6_000, 0);
     assert!(farm.reads.iter().all(|it| it.wait_ms.is_some()));
+}
+
+#[test]
+fn busy_jobs_whose_paths_keep_stalling_wait_only_for_the_stalls() {
+    for (stalled, hold_ms) in [(1, 150), (1, 300), (12, 150), (12, 300)] {
+        let mut farm = Farm::new(12);
+        farm.peers.iter_mut().for_each(|it| it.reply_us = 100);
+        farm.offer(2_000, 9_600);
+        farm.jobs[..stalled].iter_mut().for_each(|it| it.hold_ms = hold_ms);
+        farm.offer(8_000, 9_600);
+        let reads =
+            farm.reads.iter().filter(|it| it.job == 0 && (4_000..8_000).contains(&it.began_ms));
+        let mut waits = Vec::from_iter(reads.map(|it| it.wait_ms.unwrap_or(u64::MAX)));
+        waits.sort();
+        let p99 = waits[waits.len() * 99 / 100];
+        assert!(p99 <= hold_ms * 3 / 2, "{stalled} jobs, {hold_ms} ms: {p99}");
+    }
 }

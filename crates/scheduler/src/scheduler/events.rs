@@ -8,6 +8,7 @@ use countdown_model::read::Units;
 use countdown_model::{CapId, Refusal};
 
 use super::Scheduler;
+use crate::admission::OPEN_READS;
 use crate::connection::{ConnectionId, Frame, Purpose, Request, Settled};
 use crate::peer::{Fault, PeerId};
 use crate::pool::Output;
@@ -99,7 +100,10 @@ impl<R: Clone> Scheduler<R> {
     /// Bytes have arrived. To be called before the frames that they complete are handed in.
     pub fn on_bytes(&mut self, id: ConnectionId, bytes: u64, ends_frame: bool, now: Instant) {
         self.pool.on_spoke(id, now);
-        self.pool[id.peer].heard_at = Some(now);
+        // With only a few requests out, a crowd's queue is a silence too.
+        let is_busy = self.pool.get(id).is_some_and(|it| it.sent > OPEN_READS / 4);
+        let quiet = self.pool.quiet(id.peer, now).0 * u32::from(is_busy);
+        self.pool[id.peer].on_heard(quiet, now);
         let Some(connection) = self.pool.get_mut(id) else { return };
         let Some(timer) = &mut connection.timer else { return };
         if ends_frame {

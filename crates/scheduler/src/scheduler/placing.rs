@@ -251,6 +251,7 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     };
     // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
     let misses = if peer.only_waits_for_fetches(now) && !is_dry { OPEN_READS } else { 0 };
-    let limit = gate.served_in(path + queue, now).max(least) + misses;
+    // Requests that sit out a stall form no queue.
+    let limit = gate.served_in(path + queue + peer.stall(now) * 3 / 2, now).max(least) + misses;
     wanted.manner == Manner::Test || (answers && fits && is_due && gate.open < limit)
 }
