@@ -61,6 +61,48 @@ In the model, `crates/scheduler/tests/crowds.rs`, figures are per cent of the pe
 | Old reads go only at a low lag | 91; 95 | 75; 76 | 115; 145 |
 | **They also wait while others are passed over** | 97; 99 | 86; 92 | 126; 152 |
 
+## A stall is no queue
+
+[At full size](where-the-time-goes.md) the slowest reads spent 71 to 93% of their time in the client's own queue. The first model could not show that, as its stalls left the path quick between them.
+A path that passes answers on only now and then does, as a tunnel's thread on a starved host would. Each answer is then late, so the window falls, and a job of 800 reads a second never catches up.
+
+**A silence of over 100 ms, with over 16 requests out, now counts as path for a second.** The window grows by one and a half times what is served in it, and it is taken out of the lag. A queue brings answers steadily, so it earns nothing.
+
+| The model's waits in ms: p50, p99. "Never" is a read that still waited at the end, 2 s or more later | The first rule | Pacing | With stalls as path |
+|---|---|---|---|
+| One job of 12 gets answers every 150 ms | 233, never | 234, never | 79, 150 |
+| The same, every 300 ms | Never | Never | 165, 381 |
+| All 12, every 150 ms | Never | Never | 85, 190 |
+| All 12, every 300 ms | Never | Never | 170, 440 |
+
+The least possible p99 is the stall itself. Counting silences with over 8 requests out cost a crowd of 100 jobs 15 points at a sudden fourfold load, and 16 costs 3. Only widening the window did nothing when all jobs stalled, as they were then paced.
+**No fleet has shown that this was its cause.**
+
+## Cold mirrors: missed
+
+They are offered 16.7 on average, which is 0.7 of what warm ones serve when overloaded. Two things changed. A lane whose peer has no units left aims for a queue of 50 ms, not 100. It also loses the 64 further requests that let hits pass misses, which were only waiting for units.
+
+| The trial, on idle cores | In time | The typical read's wait for units, ms |
+|---|---|---|
+| Neither | 8.6; 6.5; 9.0 | 95; 96; 88 |
+| No further requests without units | 8.4; 10.1; 9.9 | 79; 71; 74 |
+| **And half the queue** | 9.0; 10.7; 11.3 | 37; 37; 30 |
+| Instead the thread for refills runs at real-time priority | 5.6; 6.2; 5.7 | 28; 35; 28 |
+
+**What stands in the way is the mirrors' one core, which is full.** In one profile, segments took 38%, and the thread for refills 18%. From the fourth second all that was offered was served, but 60% of reads waited for a check, which took 23 ms at the median.
+A leaf gets its 48 units about once in that time, so it can make some 2,000 reads a second if its folders are spread evenly, and these jobs ask for 1,100 to 2,000. Quicker checks were more checks, and left less of the core.
+
+**A pinned stream still has only its home's part of the allowance.** That was not built. It would move the allowance twice for each file, and at full size units were 1.5 to 4% of the slowest reads' time.
+In `streams-beside-stalls.toml`, 0.003% of streams' reads and 0.06% of scattered ones were late in the surge, against 0.04 and 0.03 before. That is one run each, on shared cores.
+
+## Fairness
+
+In `scenarios/speed/greedy-beside-faults.toml`, two holders flood three peers while one loses the grantors and another crashes. None of the steady jobs' 9,152 reads was late, and their p99 was 20 ms. That is one run, on shared cores.
+
+## Size: missed
+
+The scheduler was to end smaller than in 0.7, where it had 3,333 lines. It had 4,018 before this work, which added about 100. The rule for starved readers and the promotion of passed-over reads stay.
+
 ## Wrong guesses
 
 | Guess | What showed |

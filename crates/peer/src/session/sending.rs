@@ -14,7 +14,8 @@ use countdown_model::read::FromPeer;
 use countdown_model::refill::Terms;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Request, Session};
+use super::Session;
+use super::request::Request;
 use crate::shared_budget::{Mail, Waiter};
 
 /// The longest that a round's replies keep their units while they wait for the socket.
