@@ -86,3 +86,13 @@ These machines cannot judge the target of 1.2 times plain at p99 with all reader
 1. Credit at birth, pacing, quicker routes and pulses have landed since. Is the cold start still 15 s, and what holds it now? One machine shows the grantors' packets, but not what 421 machines make of them.
 2. Do 8,500 jobs, of which 500 start each second, get a first read in 50 ms?
 3. Do the promises hold at the whole size through the brief's three failures? That has never run.
+
+## It never reached its load
+
+None of the three has an answer. `whole.toml` was tried twice on 424 machines, and both times the set-up failed within a minute, while the 30,000 devices were joining. The first machine could not make the scenario's capabilities. Once it was told that its request was "too old to be told from a repeat", and once that "the grantors are overloaded". The same set-up had passed at 94fd577d. `whole-failures.toml` was tried once, and had not ended when its 260 s ran out. It left no log.
+
+That cost 360 core-hours, and a third of them were thrown away by our own mistakes:
+
+- We queued the second scenario behind the first without looking at the first's result. It burned 125 core-hours.
+- We then guessed the cause from the last 60 characters of the error, and blamed a wrapper that we had put around the grantors. The real message was one line higher. The repeat without the wrapper failed alike.
+- The scenarios had been played at 1.2% on one machine, which has no crowd of joins. The set-up at full size had not been played since the first run, though it fits on one machine.

@@ -14,7 +14,6 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
-- [`revoke --path` of a deleted link spares a following grant of its last target](deleted-links-target-is-spared.md)
 - [A removal that failed can undo another device's later addition](late-removal-undoes-anothers-addition.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
@@ -36,7 +35,6 @@ Those are model-labelled.
 ### Publishing and excludes
 
 - [A conflict holds back the whole version, and stalls a watch](conflict-holds-back-all.md)
-- [An old draft undoes a fix that release 0.6 fetched, once 0.7 has shared the folder](draft-undoes-a-fix-after-two-upgrades.md)
 - [Sharing again does not mend a damaged record that has folders of two releases](mixed-version-is-not-mended.md)
 - [A moved folder of release 0.6 cannot undo its own deletion](moved-folder-of-0-6-cannot-undo.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
@@ -44,7 +42,6 @@ Those are model-labelled.
 - [A build that makes its directory again is refused](remade-directory-is-refused.md)
 - [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
 - [A scratch folder's emptying can pass for deletions](scratch-folder-passes-for-a-trim.md)
-- [Under a locked top folder, the deletion of another user's file is not published](unshared-record-loses-a-deletion.md)
 
 ### Watching, and finished files
 
@@ -55,6 +52,7 @@ Those are model-labelled.
 
 ### Full mirrors
 
+- [An export takes a mirror's new version for a sign of a backup](export-takes-a-new-version-for-a-backup.md)
 - [A removal dismisses the only copy of a whole folder that was deleted](leaver-takes-the-only-mirror.md)
 - [A mirror that release 0.6 narrowed does not get its earlier versions back](narrowing-by-0-6-hides-earlier-versions.md)
 - [A mirror's last copy cannot be granted after a prune by release 0.6](prune-of-0-6-hides-the-last-copy.md)
@@ -63,6 +61,7 @@ Those are model-labelled.
 ### On-demand mirrors
 
 - [Cold on-demand mirrors cannot carry a load that warm ones do](cold-mirrors-fill-their-processors.md)
+- [Now and then one job falls behind for seconds after a third of the mirrors die](one-job-starves-after-mirrors-die.md)
 - [A short read waits for a mirror's slow fetch](short-read-waits-for-slow-fetch.md)
 - [The publisher sends a file twice beside a mirror that stalls](stalled-mirror-fetches-twice.md)
 
@@ -94,10 +93,8 @@ Those are model-labelled.
 
 - [A bound file of a following mount goes stale](bound-file-goes-stale.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
-- [A mount stops sharing blocks once their folder is deleted](deleted-cache-folder-ends-sharing.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
 - [A job that changes to another user cannot write its output](job-of-another-user-cannot-write.md)
-- [A revoked job's blocks stay on the disk, encrypted](revoked-blocks-are-not-purged.md)
 - [A suspended mount holds its callers](suspended-mount-holds-its-callers.md)
 - [`run` delivers half a file if the job hides its writer's failure](unseen-failure-delivers-half.md)
 - [`MAP_POPULATE` of a refused file hangs if the mount may not signal the program](unsignalled-mapping-hangs.md)
@@ -105,13 +102,10 @@ Those are model-labelled.
 ### The gateway
 
 - [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
-- [Damage to the device's cache costs units for blocks that fit the memory](damaged-cache-pays-again.md)
-- [A reader with few descriptors pays again for partly read blocks](few-descriptors-pay-again.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
 - [rclone is refused a large file that has changed, unless it uses one stream](rclone-cannot-split-a-changed-file.md)
 - [`rclone sync --checksum` keeps an old frame, and says nothing](rclone-checksum-keeps-a-retake.md)
 - [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
-- [A disk cache that is smaller than the memory makes a reader pay again](small-disk-cache-pays-again.md)
 
 ### Python
 
@@ -124,20 +118,10 @@ Those are model-labelled.
 
 ### Writes
 
-- [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
+- [A folder that has left the share keeps its name taken at the receiver](folder-that-is-behind-keeps-a-name.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
-- [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
-- [A private job that deletes a folder and makes it again succeeds, and the old files stay](private-job-empties-a-folder-unseen.md)
-- [A private job that touches its scene's folder delivers nothing](private-job-is-refused-its-frames.md)
-- [A rename brings back a file that a colleague has deleted](rename-undoes-a-deletion.md)
-- [The repeat of a killed `submit` brings back a deleted file](repeated-submit-undoes-a-deletion.md)
-- [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
-- [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
-- [`submit` can never put a file where a folder was](submit-cannot-replace-a-folder.md)
-- [`submit` undoes a colleague's `chmod`](submit-undoes-a-chmod.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
-- [One used-up capability stops the update of another's paths](used-up-shot-stops-another.md)
 
 ### Teams and links
 
@@ -175,6 +159,7 @@ Those are model-labelled.
 - [A shot that is cut stops `delegate --passes`](cut-shot-stops-delegation.md)
 - [A delegation of frames reads inside a folder that is named like a frame](delegated-frames-read-a-folder.md)
 - [Two delegations to many holders undid each other again and again](delegations-undo-each-other.md)
+- [`revoke --path` of a deleted link spares a following grant of its last target](deleted-links-target-is-spared.md)
 - [A revocation of a deleted shot fails for good beside a partial mirror](deleted-shot-fails-a-revocation.md)
 - [The mirrors of a former administrator stopped copying](demotion-stops-mirrors.md)
 - [An owner that a publisher had denied kept it a mirror later](denied-giver-outlasts-publishing.md)
@@ -507,6 +492,7 @@ Those are model-labelled.
 - [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
 - [A disk that only `get` or `receive` had seen was not missed](disks-that-only-get-or-receive-saw.md)
 - [One folder's disks were forgotten by, or held against, another folder](disks-were-listed-by-share.md)
+- [An old draft undoes a fix that release 0.6 fetched, once 0.7 has shared the folder](draft-undoes-a-fix-after-two-upgrades.md)
 - [An old draft undoes a fix that release 0.6 fetched](draft-undoes-a-fix-that-0-6-fetched.md)
 - [An edit that keeps a file's date is taken for an old draft](edit-that-keeps-its-date-is-refused.md)
 - [A count of files deletes frames, or keeps some that nobody holds](emptied-by-a-guess.md)
@@ -621,6 +607,7 @@ Those are model-labelled.
 - [Unchanged folders make versions](unchanged-folders-make-versions.md)
 - [An old copy without its dates undoes a job's work](undated-copy-undoes-job.md)
 - [Excluding a stale file for a while let it in](unexclude-reverts.md)
+- [Under a locked top folder, the deletion of another user's file is not published](unshared-record-loses-a-deletion.md)
 - [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
 - [The first `share` after an upgrade from 0.3 published what 0.3 left out](upgrade-exposes.md)
 - [The upgrade traces only the withdrawals of the last versions](upgrade-misses-old-withdrawals.md)
@@ -1014,12 +1001,14 @@ Those are model-labelled.
 - [A crowded mount with no disk cache pays for blocks again](crowded-mount-pays-twice.md)
 - [Ctrl-C did not reach a job under `timeout`](ctrl-c-misses-job-under-timeout.md)
 - [Ctrl-C in a loop of jobs started the next one](ctrl-c-starts-the-next-job.md)
+- [A mount stops sharing blocks once their folder is deleted](deleted-cache-folder-ends-sharing.md)
 - [Delivered output stayed on the node, and was called kept](delivered-output-is-called-kept.md)
 - [An edit just before a read was taken for one after it](edit-in-the-tick-of-a-read.md)
 - [In an outage, a mount's readers got EIO one after another](eio-one-by-one.md)
 - [`--expect` passed a folder with a link out of the grant](expect-passes-a-folder-with-dead-links.md)
 - [A leftover that failed quickly delivered half a file](failed-leftover-delivers-half.md)
 - [Helper script is missed](helper-script-is-missed.md)
+- [`run` delivered half a file of a helper's child that was killed](helpers-killed-child-delivers-half.md)
 - [A job once missed the signal that `run` should pass on](job-misses-a-passed-signal.md)
 - [`run --at .` gave its command an empty folder](job-starts-below-its-mount.md)
 - [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
@@ -1052,6 +1041,7 @@ Those are model-labelled.
 - [A leftover that only read the output failed the job](reader-of-output-fails-the-job.md)
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
 - [After a restore, a mount turned into an empty folder under its job](restore-empties-a-mount.md)
+- [A revoked job's blocks stay on the disk, encrypted](revoked-blocks-are-not-purged.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
 - [Run cannot use overwrite](run-cannot-use-overwrite.md)
 - [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
@@ -1077,7 +1067,9 @@ Those are model-labelled.
 
 - [`aria2c -c` joined two versions through one gateway](aria2-joins-versions.md)
 - [A crowded gateway with no disk cache pays for blocks again](crowded-gateway-pays-twice.md)
+- [Damage to the device's cache costs units for blocks that fit the memory](damaged-cache-pays-again.md)
 - [Deleting the home's cache let aria2 join two versions](deleted-cache-joins-versions.md)
+- [A reader with few descriptors pays again for partly read blocks](few-descriptors-pay-again.md)
 - [`ffmpeg -xerror` made a short clip of frames that end like a movie](ffmpeg-ends-early-at-gateway.md)
 - [ffmpeg made a short clip of a sequence that is numbered by its folders](ffmpeg-misses-numbered-folder.md)
 - [ffmpeg never saw a playlist grow](ffmpeg-never-sees-playlist-grow.md)
@@ -1097,6 +1089,7 @@ Those are model-labelled.
 - [`rclone copy` exited 0 with nothing, or with a listing in place of a folder](rclone-copies-no-folder.md)
 - [rclone took the start of a longer new file for the whole](rclone-mount-cuts-a-grown-file.md)
 - [rclone's mount cuts a file that has grown since its listing](rclone-mount-cuts-a-small-file.md)
+- [A disk cache that is smaller than the memory makes a reader pay again](small-disk-cache-pays-again.md)
 - [A tool of an unknown name joined two versions at a new gateway](unknown-tool-joins-versions.md)
 
 ### Python
@@ -1216,6 +1209,7 @@ Those are model-labelled.
 - [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
 - [`receive` accepts a cloud folder, and every `put` then fails](cloud-folder-fails-every-put.md)
 - [`put` confirmed an empty folder that no version had](confirmed-folder-was-not-published.md)
+- [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [After an update that was cut off, `submit` brought back a deleted file](cut-off-update-submits-a-deleted-file.md)
 - [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
 - [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
@@ -1246,6 +1240,9 @@ Those are model-labelled.
 - [Others ignore file stops put](others-ignore-file-stops-put.md)
 - [A delivery fails if another owner publishes meanwhile](overtaken-delivery-is-refused.md)
 - [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
+- [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
+- [A private job that deletes a folder and makes it again succeeds, and the old files stay](private-job-empties-a-folder-unseen.md)
+- [A private job that touches its scene's folder delivers nothing](private-job-is-refused-its-frames.md)
 - [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
 - [`put` confirmed the earlier bytes of a file that changed while it was sent](put-confirmed-a-file-that-grew.md)
 - [`put` delivers an empty file for one that states no size](put-delivers-a-proc-file-empty.md)
@@ -1263,9 +1260,11 @@ Those are model-labelled.
 - [A damaged record was blamed on the writer's name, and the log named no path](receivers-faults-were-misreported.md)
 - [A refused `receive --folder` moved the deliveries all the same](refused-receive-moved-deliveries.md)
 - [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
+- [A rename brings back a file that a colleague has deleted](rename-undoes-a-deletion.md)
 - [An owner can publish a revoked writer's unconfirmed file unawares](renamed-copy-publishes-an-unconfirmed-file.md)
 - [A renamed folder published a revoked writer's retake](renamed-folder-publishes-a-revoked-retake.md)
 - [A renewal of a member's leaf failed its `put`](renewal-failed-a-members-put.md)
+- [The repeat of a killed `submit` brings back a deleted file](repeated-submit-undoes-a-deletion.md)
 - [A refused `put --replace` advised `put --replace`](replace-advises-replace.md)
 - [Replaced file escapes its folders acl](replaced-file-escapes-its-folders-acl.md)
 - [A replaced file could be read by users whom its folder shut out](replaced-file-left-its-private-folder.md)
@@ -1275,19 +1274,24 @@ Those are model-labelled.
 - [After a restore, a killed receiver deletes the files of its last commit](restore-sweeps-a-committed-delivery.md)
 - [Jobs read half of a retake, and exit with 0](retake-is-read-half-old.md)
 - [A retake on exFAT or NFS lost the owner's save](retake-on-exfat-loses-a-save.md)
+- [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
+- [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
 - [A shorter retake kept the old take's tail](shorter-retake-keeps-old-tail.md)
 - [With two receivers on a busy machine, a confirmed file is refused for a moment](slow-receiver-misses-anothers-version.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
+- [`submit` can never put a file where a folder was](submit-cannot-replace-a-folder.md)
 - [`submit` publishes the old file that `get` kept](submit-sends-a-kept-file.md)
 - [`submit --under` published the files of another share](submit-sends-another-shares-files.md)
+- [`submit` undoes a colleague's `chmod`](submit-undoes-a-chmod.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
 - [A revoked writer is told to use another name](swept-delivery-is-called-bad-input.md)
 - [A late `put` replaced a take that its owner had put back with its exact time](take-put-back-is-still-the-writers.md)
 - [A trim left frames, and exited with 0](trim-leaves-frames-in-silence.md)
 - [A trim misses frames that the receiver's folder lacks](trim-misses-a-receiver-that-is-behind.md)
 - [An upgrade from an unreleased build cuts the receiver's log short](upgrade-cuts-the-receivers-log.md)
+- [One used-up capability stops the update of another's paths](used-up-shot-stops-another.md)
 - [`share` called a delivered file lost while it waited for its name](waiting-file-is-called-lost.md)
 - [A delivery to the folder's path on disk made that path again inside the share](write-took-a-disk-path.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
