@@ -85,6 +85,8 @@ class Roll:
         self.compare_digests()
         upgrade = self.admin.must("status")["upgrade"]
         self.expect("a finished upgrade", not upgrade["unfinished"], upgrade)
+        backup, _ = self.admin.call("grantor", "backup", self.cluster.folder / "backup")
+        self.expect("an older administrator's backup", bool(backup), backup)
         older = sum(upgrade["stragglers"].values(), [])
         self.expect("stragglers", AGENTS[0] in older and "upgraded" not in older, upgrade)
         newcomer = self.cluster.new_grantor()
@@ -95,19 +97,37 @@ class Roll:
         self.cluster.heal()
 
     def force_out(self) -> None:
-        """Call once the recorded load has ended. One peer and one gateway are still old."""
+        """Call once the recorded load has ended. One peer and a laptop are still old."""
         peer, laptop = self.cluster.peers[-1], self.cluster.admit("laptop")
         cap = self.grant(laptop, 10**6)
         with open(laptop.log, "a") as log:
             gateway = laptop.spawn(["gateway", cap], laptop.ip, stdout=subprocess.PIPE, stderr=log)
         url = json.loads(gateway.stdout.readline())["url"]
         self.expect("an old gateway's read", fetch(url, 0) == 206, url)
+        [follows] = self.admin.must("grant", "reel", "--to", "laptop", "--follow", "--reads", 10**6)
+        watch = [
+            "get",
+            follows["id"],
+            self.cluster.folder / "watched",
+            "--path",
+            "plate",
+            "--watch",
+        ]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        portal = ["portal", "--listen", "127.0.0.1:0"]
+        waiting = {words[0]: laptop.spawn(words, laptop.ip, **pipes) for words in [watch, portal]}
+        for name, process in waiting.items():
+            self.expect(f"the old {name} to start", bool(process.stdout.readline()), name)
         self.refused("grantor require", self.upgraded, "grantor", "new-terms")
         self.refused("shut itself out", laptop, "grantor", "require", NEXT)
         self.upgraded.must("grantor", "require", NEXT)
         self.upgraded.must("grantor", "new-terms")
         until("the old peer to end", lambda: peer.process.poll() is not None)
         self.expect("the old peer's reason", "is too old" in peer.log.read_text(), peer.log)
+        for name, process in waiting.items():
+            until(f"the old {name} to end", lambda it=process: it.poll() is not None)
+            said = process.stderr.read()
+            self.expect(f"the old {name}'s reason", "is too old" in said, said)
         for words in [["status"], ["cat", cap, "plate"]]:
             until(f"{words[0]} to be too old", lambda it=words: "is too old" in run(laptop, *it))
         status = fetch(url, 3 << 20)
