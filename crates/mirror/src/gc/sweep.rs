@@ -6,10 +6,9 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use countdown_content::{Hashes, Library, LibraryError, OldFiles};
-use countdown_host::{BULK_BYTES, deep, durable, heap};
+use countdown_host::{deep, heap};
 use countdown_model::mirror::Claims;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
@@ -234,16 +233,6 @@ impl Wants {
     }
 }
 
-/// A file system tells its disk of all freed blocks at its next commit, and every sync waits behind that.
-/// So a prune has it commit them in parts, and leaves the disk as long again to others.
-fn give_back_blocks(folder: &Path) {
-    let began = Instant::now();
-    // Nothing rests on this sync, so its failure does not stop the prune.
-    if deep::open(folder).and_then(|it| durable::sync_folder(&it)).is_ok() {
-        std::thread::sleep(began.elapsed());
-    }
-}
-
 /// Goes through this device's entries of the store that it `enters`, and deletes the files that
 /// `may_go`, and then the folders that are empty.
 fn delete_files(
@@ -263,11 +252,7 @@ fn delete_files(
         } else if is_own && may_go(path) {
             deep::remove_file(path)?;
             freed.has_deleted = true;
-            let bytes = if found.nlink() == 1 { found.blocks() * 512 } else { 0 };
-            if (freed.bytes + bytes) / BULK_BYTES > freed.bytes / BULK_BYTES {
-                give_back_blocks(path.parent().unwrap_or(path));
-            }
-            freed.bytes += bytes;
+            freed.bytes += if found.nlink() == 1 { found.blocks() * 512 } else { 0 };
         }
         Ok(is_own)
     })?;
