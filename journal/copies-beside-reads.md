@@ -42,12 +42,16 @@ The rule that was built compares syncs of like size. The trials' rule would have
 |---|---|---|
 | `get` of 2 GiB | 4.5 | 6.9 |
 | One mirror's copy of 800 MiB, and of 4 GiB, from a peer | 4.6, 11 | 5.9, 19 |
-| A prune of 4 GiB, all freed in one commit | 38 | 43 |
+| A prune of four files of 1 GiB | 38, 21 | 43, 31 |
+| The same, with a commit after each file (the commit "Free a pruned copy's blocks in parts") | 19 | 34 |
 
-A prune now has the file system commit after each 64 MiB, or each larger file. Cutting a large file down in steps would be smoother, but whoever still has it open would read a short file.
+That gained nothing that two runs of the plain prune did not differ by, and was taken out. Cutting a large file down in steps might, but whoever still has it open would read a short file.
+
+The copy of 4 GiB took 14 and 11 s with the lower priority, and 2.8 s without. But the first two also followed the writing of their inputs, and the small syncs beside them were three times slower, which a priority does not explain. On a busy machine, in turn, 1 GiB took 4.7, 2.3 and 8.4 s before and 4.2, 4.1 and 4.2 after. So the cost is not settled.
 
 ## What stands in the way
 
 - Twice plain is only just met over the whole run: 5.0 against 2.6. The scenario's own target, for seconds 1 to 4, still fails. What is left is spread over all stages, and the plain server is timed with no copy beside it.
 - A copy from another peer keeps its fixed 8 MiB and does not rest. One such copy is harmless, as above. Twelve on one disk were not timed.
+- A prune still holds a sync up for 30 to 40 ms. Only commands, and the few reads that wait for the log, notice.
 - A scrub reads 4 MiB a second, and was not timed.

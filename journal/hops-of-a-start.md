@@ -51,6 +51,27 @@ Reads after the first burst had a p99 of 25, and have 13 with previews. Those ar
 
 With credit for every near leaf, and neither resting units nor reserves, `peak` had a median of 3.2 and a p99 of 8.7, against 1.2 and 3.5. That run had 4% stolen. Far peers and pooled leaves have only the log. So all four ways stay.
 
+## All together
+
+Previews and fewer entries were switched off and on, in turn. The host took processor time away in the first two rounds, up to 18% during the first `peak` with them on, which the lab called void.
+
+| p99 | Off | On | Plain | Target |
+|---|---|---|---|---|
+| From `delegate` to the first read | 15.1, 14.9, 13.8 | 13.6, 12.8, 11.5 | | 10. **Missed** |
+| Later reads | 4.0, 5.0, 4.1 | 5.0, 4.5, 3.5 | 2.0, 1.9, 1.5 | Twice plain. **Missed:** 2.6, 2.4, 2.4 |
+| Syncs of 20 ms: the first read | 52, 56, 52 | 41, 42, 36 | | |
+| The same: later reads | 25, 27, 25 | 14, 15, 13 | | |
+| Those that fell due after the delegation | 5.1, 6.8, 4.9 | 6.1, 6.7, 3.8 | | As with 2 ms, which had 4.9, 4.4, 3.5. Met only on the quiet host |
+| `peak` | 6.0, 6.1, 3.7 | 43, 5.1, 3.6 | 3.7, 3.7, 4.0 | 1.2 times. Met only on the quiet host |
+| `peak`, p99.9 | 9.2, 11.0, 5.6 | 76, 9.5, 5.0 | 6.3, 5.5, 6.4 | The same |
+| `peak`: the grantors' cores | 2.9, 3.8, 3.9 | 1.9, 2.4, 2.4 | | |
+| `across-versions`, one run | | 4.2 | 2.9 | Twice plain. Met |
+| `faults/leader-and-peer`: late reads, in another series | 70, 0 | 80, 0, 0 | | 123 |
+
+An earlier run of `peak` on a quiet host had 3.6 and 5.5, against a plain server's 4.0 and 6.9.
+
+We tried to prove that waking idle cores is the cost, by keeping all 32 busy with loops of the idle class. Everything grew slower, plain servers too, as the host then took 8% of the time away. So that cause rests on the count above, and on the processor time.
+
 ## What stands in the way
 
 - **A start is 31 wake-ups and one sync.** Taking off 3 ms needs about half of them gone. The largest single step left is to confirm a following capability's version beside its first read, and not before it: 0.9 ms. It would cost a unit whenever the guess is wrong, and was not built.
