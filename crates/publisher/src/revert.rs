@@ -1,7 +1,8 @@
 //! Publishes a version in which some paths are as an earlier version had them.
 //!
 //! It needs no folder, and moves no file's bytes: the mirrors keep those by their hashes. A grant
-//! of the earlier version keeps them from every prune until a mirror has the new manifest.
+//! of the earlier version keeps them from every prune until a mirror has the new manifest. If the
+//! mirrors have skipped that version, the files come from the nearest ones that they hold.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use countdown_mirror::{LastPublished, ShareRecords, fetch_manifest, held_by_no_p
 use countdown_model::command::Version;
 use countdown_model::history::Chosen;
 use countdown_model::query::ShareView;
-use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
+use countdown_model::{CapId, Hash, Name, Refusal, Scope, SharePath};
 use countdown_publishing::{Reversal, Reverting, Sharing, deleted_links};
 use tokio::task::block_in_place;
 
@@ -52,6 +53,8 @@ struct Attempt<'a> {
     library: Arc<Library>,
     /// It obeys the published excludes, as a delivery does. Its folder does not exist.
     rules: Share,
+    /// The versions that it may take files from, each with the grant that keeps it.
+    sources: Vec<(Hash, CapId)>,
 }
 
 impl Revert {
@@ -59,20 +62,42 @@ impl Revert {
         ShareRecords::new(&context.home).review(client).await?;
         let folder = context.home.path().join("no folder");
         let rules = Share::of_deliveries(&self.share, &folder, &[]);
-        let attempt =
-            Attempt { revert: self, context, client, library: context.library()?.into(), rules };
+        let library = context.library()?.into();
         let pinned = async {
-            let scope = Some(self.scope.clone());
-            let cap = match client.grant_lookup(self.share.clone(), self.to.root, scope).await {
-                Err(Refusal::Unheld(_)) => Err(self.unheld()),
-                granted => granted,
-            }?;
+            let sources = self.pin_sources(client).await?;
+            let attempt = Attempt { revert: self, context, client, library, rules, sources };
             let reverted = attempt.until_done().await;
-            // The next command revokes what this one cannot.
-            client.revoke(cap).await.ok();
+            for (_, cap) in attempt.sources {
+                // The next command revokes what this one cannot.
+                client.revoke(cap).await.ok();
+            }
             Ok::<_, Refusal>(reverted)
         };
         Client::provisionally(pinned).await?
+    }
+
+    async fn pin_sources(&self, client: &Client) -> Result<Vec<(Hash, CapId)>, Refusal> {
+        if let Some(own) = self.pin(client, self.to.root).await? {
+            return Ok(vec![own]);
+        }
+        let kept = client.kept_versions(self.share.clone()).await?;
+        let mirrored = kept.iter().filter(|it| it.mirrors > 0);
+        let mirrored = mirrored.filter_map(|it| Some((it.view?.number, it.root)));
+        let before = mirrored.clone().filter(|it| it.0 < self.to.number).max();
+        let after = mirrored.filter(|it| it.0 > self.to.number).min();
+        let mut sources = Vec::new();
+        for (_, root) in before.into_iter().chain(after) {
+            sources.extend(self.pin(client, root).await?);
+        }
+        if sources.is_empty() { Err(self.unheld()) } else { Ok(sources) }
+    }
+
+    /// `None` if no peer holds the paths in that version.
+    async fn pin(&self, client: &Client, root: Hash) -> Result<Option<(Hash, CapId)>, Refusal> {
+        match client.grant_lookup(self.share.clone(), root, Some(self.scope.clone())).await {
+            Err(Refusal::Unheld(_)) => Ok(None),
+            granted => Ok(Some((root, granted?))),
+        }
     }
 
     fn unheld(&self) -> Refusal {
@@ -108,7 +133,7 @@ impl Attempt<'_> {
 
     /// `seen` moves on to each version that has left the paths alone.
     async fn try_once(&self, mut start: Start, seen: &mut Hash) -> Result<Reverted> {
-        let Self { revert, context, client, library, rules } = self;
+        let Self { revert, context, client, library, rules, .. } = self;
         let share = start.live().cloned().expect("`start` refuses a share that has ended");
         if share.unconfirmed.is_some()
             || start.rules.add_to(&start.basis) && start.basis.excludes.is_some()
@@ -141,10 +166,15 @@ impl Attempt<'_> {
             .require_no_exposure(context, client, library, &start, (version.root, &revert.scope))
             .await?;
         start.catalog = Some(newest);
-        let published = match revert.is_dry_run {
-            true => self.require_files(&share, revert.to.root, &plan).await.map(|()| None)?,
-            false => Some(self.publish(&start, &share, version, &plan).await?),
-        };
+        let sources = self.sources_of(&share, &plan).await?;
+        let mut published = None;
+        if revert.is_dry_run {
+            for (root, files) in sources {
+                self.require_files(&share, root, files).await?;
+            }
+        } else {
+            published = Some(self.publish(&start, &share, version, &plan).await?);
+        }
         Ok(Reverted { plan, published: published.map(|number| (version, number)) })
     }
 
@@ -227,7 +257,7 @@ impl Attempt<'_> {
         let mut offers =
             Some(offer(client, home, library.clone(), share, version.root, None).await?);
         // The mirror that has the files may not have been the first to take the offer.
-        while let Err(lack) = self.require_files(share, version.root, plan).await {
+        while let Err(lack) = self.require_files(share, version.root, files_of(plan)).await {
             offers.take().ok_or(lack)?.finish().await;
         }
         start.rules.keep_texts(home)?;
@@ -255,19 +285,58 @@ impl Attempt<'_> {
         Ok(number)
     }
 
-    async fn require_files(&self, share: &ShareView, root: Hash, plan: &Reversal) -> Result<()> {
-        let files = plan.restored().filter(|it| it.1.file().is_some()).map(|it| it.0.clone());
-        let lacking = held_by_no_peer(self.client, share, root, files.collect()).await?;
+    /// Finds each file that comes back in one of the pinned versions.
+    async fn sources_of(
+        &self,
+        share: &ShareView,
+        plan: &Reversal,
+    ) -> Result<Vec<(Hash, Vec<SharePath>)>> {
+        if self.sources[0].0 == self.revert.to.root {
+            return Ok(vec![(self.revert.to.root, files_of(plan))]);
+        }
+        let mut sought =
+            Vec::from_iter(plan.restored().filter_map(|(path, it)| Some((path, it.file()?.hash))));
+        let mut sources = Vec::new();
+        for &(root, _) in &self.sources {
+            let Some(catalog) = self.catalog(share, root).await? else { continue };
+            let mut files = Vec::new();
+            for (path, hash) in std::mem::take(&mut sought) {
+                let there = block_in_place(|| catalog.kind_of(path))?.and_then(|it| it.file());
+                match there.is_some_and(|it| it.hash == hash) {
+                    true => files.push(path.clone()),
+                    false => sought.push((path, hash)),
+                }
+            }
+            sources.push((root, files));
+        }
+        self.require_none(share, &Vec::from_iter(sought.into_iter().map(|it| it.0.clone())))?;
+        Ok(sources)
+    }
+
+    async fn require_files(
+        &self,
+        share: &ShareView,
+        root: Hash,
+        files: Vec<SharePath>,
+    ) -> Result<()> {
+        self.require_none(share, &held_by_no_peer(self.client, share, root, files).await?)
+    }
+
+    fn require_none(&self, share: &ShareView, lacking: &[SharePath]) -> Result<()> {
         if lacking.is_empty() {
             return Ok(());
         }
         bail!(Refusal::Unavailable(format!(
             "nothing was published, as no running mirror has {} of version {}; see `countdown mirror list {}`",
-            named(&lacking),
+            named(lacking),
             self.revert.to.number,
             share.name
         )))
     }
+}
+
+fn files_of(plan: &Reversal) -> Vec<SharePath> {
+    plan.restored().filter(|it| it.1.file().is_some()).map(|it| it.0.clone()).collect()
 }
 
 fn require_unchanged(before: &Catalog, now: &Catalog, scope: &Scope) -> Result<()> {

@@ -154,3 +154,28 @@ fn an_old_copy_cannot_bring_back_what_a_revert_took_away() {
     write(cluster.path("old/a/later"), "bad");
     assert_says(&cluster.admin().refused(2, "share old --name reel --path a"), &["a/later"]);
 }
+
+#[test]
+fn a_version_that_the_mirror_skipped_comes_back_as_far_as_its_neighbours_have_the_files() {
+    let cluster = studio();
+    let (admin, desk) = (cluster.admin(), cluster.agent(2));
+    admin.ok("owners reel --add agent-2");
+    cluster.stop("peer-1");
+    for (paths, text) in [(["a/two", "b/one"], "second"), (["a/one", "b/one"], "third")] {
+        paths.iter().for_each(|path| write(cluster.path("reel").join(path), text));
+        admin.ok("share reel --name reel");
+    }
+    cluster.restart("peer-1");
+    admin.ok("mirror add reel --to peer-1");
+    save(&cluster, &["a/two"], "fourth");
+
+    for options in [" --dry-run", ""] {
+        let told = desk.refused(6, &format!("revert reel --to 2{options}"));
+        assert_says(&told, &["no running mirror has `b/one` of version 2"]);
+        let reverted = desk.json(&format!("revert reel --to 2 --path a{options}"));
+        assert_eq!(changes(&reverted), ["changed a/one", "changed a/two"]);
+    }
+    admin.ok("mirror add reel --to peer-1");
+    let texts = ["a/one", "a/two", "b/one"].map(|it| admin.ok(&format!("cat reel {it}")));
+    assert_eq!(texts, ["a/one", "second", "third"]);
+}
