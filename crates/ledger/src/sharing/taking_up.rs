@@ -4,6 +4,7 @@ use countdown_catalogue::audit::Row;
 use countdown_catalogue::shares::next_date;
 use countdown_model::command::Done;
 use countdown_model::excludes::is_mark;
+use countdown_model::history::Cause;
 use countdown_model::lineage::{Published, descends};
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal};
@@ -61,6 +62,10 @@ impl Ledger {
             self.resumed.0.insert(share, later.resumed);
         }
         self.note_publication(call, share);
+        // The caller may only have received it, and the record of its writers was lost with the group.
+        if let Some(it) = self.changes.versions.get_mut(&(share, number)) {
+            it.cause = Cause::Delivered;
+        }
         self.record(Row { share: Some(share), ..call.row(AuditAction::Published) });
         Ok(Done::Ok)
     }
