@@ -179,3 +179,31 @@ fn a_version_that_the_mirror_skipped_comes_back_as_far_as_its_neighbours_have_th
     let texts = ["a/one", "a/two", "b/one"].map(|it| admin.ok(&format!("cat reel {it}")));
     assert_eq!(texts, ["a/one", "second", "third"]);
 }
+
+#[test]
+fn an_artist_may_delete_what_one_revert_deleted_and_another_put_back() {
+    let cluster = studio();
+    let (admin, artist) = (cluster.admin(), cluster.agent(1));
+    grant_edit(&cluster, "agent-1", "a");
+    submit(&cluster, 1, &["a/new"], "new");
+    admin.ok("revert reel --to 1 --delete");
+    admin.ok("revert reel --to 2");
+    artist.ok("get reel copy-1 --delete");
+    fs::remove_file(cluster.path("copy-1/a/new")).unwrap();
+    artist.ok("submit copy-1 --delete");
+    assert_eq!(changes(&admin.json("diff reel 4")), ["deleted a/new"]);
+}
+
+#[test]
+fn a_submit_does_not_repeat_a_deletion_that_was_shared_and_reverted() {
+    let cluster = studio();
+    let (admin, owner) = (cluster.admin(), cluster.agent(2));
+    admin.ok("owners reel --add agent-2");
+    let _serving = owner.start("serve");
+    owner.ok("get reel copy --delete");
+    fs::remove_file(cluster.path("copy/a/one")).unwrap();
+    owner.ok("share copy --name reel --wait");
+    admin.ok("revert reel --to 1");
+    owner.refused(2, "submit copy --delete");
+    assert_eq!(admin.ok("cat reel a/one"), "a/one");
+}

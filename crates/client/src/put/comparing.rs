@@ -91,10 +91,16 @@ pub fn compare(
         "move any such file away, run `get --delete`, and redo your change",
     )?;
     require_own_work(copy, &changes, &missing, *may_revert)?;
-    if let Some(shared) = shared {
-        expect_what_was_shared(copy, &shared, &mut changes)?;
+    let shared = shared.filter(Record::has_been_shared);
+    if let Some(shared) = &shared {
+        expect_what_was_shared(copy, shared, &mut changes)?;
     }
-    let deletion = |path| Some(Change::deletion(path, copy.expected_at(path, "".as_ref())?));
+    // A file that was deleted and put back may be deleted again. But the copy does not know what `share` has
+    // deleted, so there the missing file may be that first deletion.
+    let deletion = |path| {
+        let deletion = Change::deletion(path, copy.expected_at(path, "".as_ref())?);
+        Some(Change { may_revert: shared.is_none(), ..deletion })
+    };
     let deletions = Vec::from_iter(missing.iter().filter_map(deletion));
     find_renames(&mut changes, &deletions);
     let deleted = HashSet::<_>::from_iter(missing.iter().map(SharePath::as_str));
@@ -133,7 +139,7 @@ fn expect_what_was_shared(
     changes: &mut [Change],
 ) -> Result<(), Refusal> {
     let mut new = Vec::from_iter(changes.iter_mut().filter(|it| it.replace == Replace::Nothing));
-    if new.is_empty() || !base.has_been_shared() {
+    if new.is_empty() {
         return Ok(());
     }
     let shared = base.shared_files(&Scope::everything()).map_err(|error| {
