@@ -39,5 +39,5 @@ The excludes are read as for a delivery. The ignore file itself is never reverte
 
 - The server's folder is behind afterwards, and `get --delete` leaves an owner's originals in it.
 - A desk's first revert copies a whole manifest. That took 2.1 s for a million files on loopback, and the next 28 ms, in one run with nothing to put back.
-- Only versions that a mirror has completed can be reverted to, or outlast a prune. A mirror that is off or slow skips some, and a date may choose one of those. After a prune by age, `log` no longer knows their changes.
+- Only versions that a mirror has completed outlast a prune. A mirror that is off or slow skips some, and a date may choose one of those. After a prune by age, `log` no longer knows their changes. Before that, `revert` [takes their files from the versions on either side](a-week-of-editing.md#mended).
 - A tag that was made after a backup is lost with the group, and a prune after the restore may take its version.
