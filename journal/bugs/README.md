@@ -57,6 +57,7 @@ Those are model-labelled.
 - [A mirror that release 0.6 narrowed does not get its earlier versions back](narrowing-by-0-6-hides-earlier-versions.md)
 - [A mirror's last copy cannot be granted after a prune by release 0.6](prune-of-0-6-hides-the-last-copy.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
+- [A tag keeps no file that is replaced before a mirror has copied it](tag-outruns-its-mirror.md)
 
 ### On-demand mirrors
 
@@ -120,7 +121,10 @@ Those are model-labelled.
 
 - [A folder that has left the share keeps its name taken at the receiver](folder-that-is-behind-keeps-a-name.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
+- [After a `revert`, a job cannot deliver to the reverted paths](revert-stops-a-retake.md)
+- [`submit --delete` leaves an empty folder where a `revert` has deleted a file](reverted-file-keeps-its-folder.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
+- [An owner's `share` does not know what its `submit` has sent](share-and-submit-forget-each-other.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 
 ### Teams and links
