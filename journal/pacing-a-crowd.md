@@ -35,6 +35,37 @@ The limit is the mirrors' rate with long queues, which was 11 to 13. With one ex
 
 The smoothed estimate of the lag and `CROWD_SPAN` went. No duration is new.
 
+## Results
+
+The first rule (9f2012e1) and "Split the peer's session, and take its loads out of the cycle" took turns on 32 idle cores, three times each. Four cases ran at once, on eight cores each. The commits differ by other work too.
+
+| Case, and its peak | Rule | At the peak | Twice | Four times | Half again |
+|---|---|---|---|---|---|
+| `processors-crowd`, 7.1 | First | 7.1; 7.1; 3.4 | 0.9; 1.3; 0.5 | 0.8; 0.9; 1.0 | 1.9; 1.4; 1.5 |
+| | **Now** | 7.1; 7.1; 7.1 | 6.4; 6.0; 7.6 | 9.0; 10.1; 9.2 | 3.2; 3.2; 3.3 |
+| `links-crowd`, 7.1 | First | 7.1; 7.1; 7.1 | 4.5; 4.5; 4.5 | 5.1; 5.1; 5.1 | 2.4; 2.4; 2.4 |
+| | **Now** | 7.1; 7.1; 7.1 | 7.5; 7.7; 7.5 | 8.2; 8.2; 8.2 | 3.2; 3.2; 3.2 |
+| `processors`, 26 | First | 21.4; 24.0; 22.3 | 25.2; 27.5; 23.9 | 7.8; 18.3; 19.8 | 10.4; 10.1; 11.6 |
+| | **Now** | 23.4; 23.2; 24.1 | 30.4; 30.0; 27.9 | 29.4; 30.1; 30.0 | 10.7; 11.9; 12.5 |
+| `grantors-full`, 7 | First | 6.0; 4.6; 6.2 | 5.2; 5.5; 5.1 | 5.1; 5.3; 5.6 | 3.0; 3.0; 3.0 |
+| | **Now** | 5.9; 5.3; 5.3 | 6.6; 6.7; 6.9 | 6.7; 6.3; 6.3 | 3.2; 3.3; 3.2 |
+
+The target is 90% of the peak at twice and four times the load. **One figure misses it: 6.0, which is 85%.** In two runs of three, that crowd still lost most of a second as it tipped over, with 2 in time. We did not count its dials.
+The crowds are calm in the first second after the load falls. In one run of `processors` the readers' own process was full, and the generator was 152 ms late. It then took two seconds, and its calm jobs had a p99 of 328 ms.
+With full grantors, only 76 to 84% is in time at the peak itself, and the first rule had 66 to 89%. That was not traced.
+
+### A leader and a peer that fall together
+
+`leader-and-peer.toml` had late reads in some runs, whose slowest reads lost 40 ms at other peers. An election and the new leader's two commits can outlast a peer's patience. The peer then said that it was cut off, and its readers moved to peers that were no better off.
+**A peer that has reached a grantor again now has three times the patience.** In nine runs each, beside the cases above:
+
+| | Late reads | The slowest 1% at other peers, ms |
+|---|---|---|
+| Before | 38, 68, 9 and six times 0 | 37, 41, 39 and six times under 4 |
+| Now | Nine times 0 | Under 1 |
+
+The change was not timed by itself.
+
 ## What each part gains
 
 The commit "Try pacing a crowd, behind variables" has the switches. These ran on 32 idle cores, four cases at once on eight cores each, three times. The trial lacked rule 5, and instead put off pings to any peer that had spoken of a crowd.
@@ -88,6 +119,8 @@ They are offered 16.7 on average, which is 0.7 of what warm ones serve when over
 | No further requests without units | 8.4; 10.1; 9.9 | 79; 71; 74 |
 | **And half the queue** | 9.0; 10.7; 11.3 | 37; 37; 30 |
 | Instead the thread for refills runs at real-time priority | 5.6; 6.2; 5.7 | 28; 35; 28 |
+
+**The final build showed no gain:** 9.4, 8.7 and 10.1, against the first rule's 10.0, 9.6 and 8.3. From the fourth second 45 to 85% was in time, where the target is 95%.
 
 **What stands in the way is the mirrors' one core, which is full.** In one profile, segments took 38%, and the thread for refills 18%. From the fourth second all that was offered was served, but 60% of reads waited for a check, which took 23 ms at the median.
 A leaf gets its 48 units about once in that time, so it can make some 2,000 reads a second if its folders are spread evenly, and these jobs ask for 1,100 to 2,000. Quicker checks were more checks, and left less of the core.
