@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use countdown_model::query::Role;
 use countdown_model::read::{ToPeer, Units};
-use countdown_model::{CapId, DeviceId};
+use countdown_model::{CapId, DeviceId, Refusal};
 use countdown_scheduler::{
     Candidate, ConnectionId, Crowd, Event, Frame, Manner, Output, ReadId, Reply, Scheduler, Wanted,
 };
@@ -72,6 +72,8 @@ struct Farm {
     start: Instant,
     ms: u64,
     noise: u64,
+    /// Every reply is then a refusal.
+    is_revoked: bool,
 }
 
 impl Farm {
@@ -101,6 +103,7 @@ impl Farm {
             start: Instant::now(),
             ms: 0,
             noise: 1,
+            is_revoked: false,
         }
     }
 
@@ -230,6 +233,8 @@ impl Farm {
                         was_fetched: false,
                         disk: Duration::ZERO,
                     };
+                    let refusal = Reply::Refused(&Refusal::Revoked);
+                    let reply = if self.is_revoked { refusal } else { reply };
                     let settled = scheduler.on_reply(to, request, reply, now);
                     if let Some(settled) = settled.filter(|it| it.is_wanted) {
                         let read = &mut self.reads[settled.payload];
@@ -344,4 +349,16 @@ fn busy_jobs_whose_paths_keep_stalling_wait_only_for_the_stalls() {
         let p99 = waits[waits.len() * 99 / 100];
         assert!(p99 <= hold_ms * 3 / 2, "{stalled} jobs, {hold_ms} ms: {p99}");
     }
+}
+
+#[test]
+fn the_backlog_of_a_revoked_crowd_is_refused_as_fast_as_the_peers_can() {
+    let mut farm = Farm::new(100);
+    farm.offer(1_000, PEAK / 2);
+    farm.offer(2_000, PEAK * 2);
+    farm.is_revoked = true;
+    // The backlog is two seconds' work.
+    farm.offer(3_000, 0);
+    let waiting = farm.reads.iter().filter(|it| it.wait_ms.is_none()).count();
+    assert!(waiting == 0, "{waiting} reads still wait");
 }

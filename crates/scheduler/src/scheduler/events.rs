@@ -340,6 +340,10 @@ impl<R: Clone> Scheduler<R> {
             Reply::Refused(refusal) => Some(refusal),
         };
         let lane = leaf.lane_mut(from);
+        // Refusals do not measure the lag, so that of the last served read could pace a backlog for ever.
+        if refusal.is_some() {
+            lane.pacer.on_served(Duration::ZERO);
+        }
         // A mirror with no source says nothing of the grantors. Nor is it at fault if it serves other
         // files, or only bears out another mirror.
         if refusal == Some(&Refusal::NoPeer) {
