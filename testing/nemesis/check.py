@@ -221,6 +221,34 @@ class Checker(VersionChecks, ReasonChecks):
                 f"{c['cap']}: {dict(late)} served after {c['value']} at {self.when(c['done'])}",
             )
 
+    def check_windows(self):
+        """A job has no more windows than its issuer allowed, and leaks at most 64 for each."""
+        added = Counter()
+        for e in self.r.of("cli"):
+            if "--windows" in e["args"]:
+                added[e["args"][1]] += int(e["args"][3])
+        for cap in self.caps.values():
+            windows = cap.windows()
+            if len(windows) > 1:
+                allowed = 1 + sum(added[it.id] for it in [cap, *cap.earlier()])
+                leak = sum(len(it.after(cap.dead)) for it in windows)
+                self.figures.update(
+                    jobs_with_windows=1,
+                    further_windows=len(windows) - 1,
+                    served_by_further_windows=sum(len(it.served) for it in windows[1:]),
+                )
+                self.most("leak_of_a_job_with_windows", leak)
+                self.need(
+                    len(windows) <= allowed and leak <= WINDOW * allowed,
+                    "windows_allowed",
+                    f"{cap.id} may have {allowed}, has {len(windows)}, and leaked {leak}",
+                )
+        self.need(
+            "windows" not in self.r.features or self.figures["served_by_further_windows"],
+            "run_is_whole",
+            "no further window served",
+        )
+
     def check_sweeps(self):
         """A large revocation counts what it revokes, outlives its leader, and in the end frees every unit."""
         for c, covered, receipt in self.r.receipts:
@@ -388,7 +416,10 @@ class Checker(VersionChecks, ReasonChecks):
                     "ack_needs_majority",
                     lambda: f"{c['op']} acknowledged at {self.when(c['done'])}",
                 )
-        progress = {cap.id: sorted(x.done for x in cap.served) for cap in self.caps.values()}
+        progress = {
+            cap.id: sorted(x.done for it in cap.windows() for x in it.served)
+            for cap in self.caps.values()
+        }
         for read in self.r.reads:
             if read.end - read.start > 5 * S:
                 self.most("read_ms", (read.end - read.start) // 1000)
@@ -542,7 +573,7 @@ class Checker(VersionChecks, ReasonChecks):
         )
         granted, revoked = Counter(), defaultdict(list)
         for row in ours:
-            granted[row["cap"]] += row["units"] if row["action"] in keys else 0
+            granted[row["cap"]] += row["units"] if row["action"] in [*keys, "window_opened"] else 0
             row["action"] == "revoked" and revoked[row["cap"]].append(row["units"])
         for id, view in self.final.items():
             self.need(
@@ -611,6 +642,9 @@ class Checker(VersionChecks, ReasonChecks):
             # After a reset it is asked for again at once, and may be lost again.
             if any(t[0] < read.end and read.start < t[3] for t in resets):
                 unknown[read.cap] = NEVER
+        # A read does not say which window paid for it.
+        for cap in self.caps.values():
+            unknown[cap.id] += unknown[cap.parent.id] if cap.is_window else 0
         # In no case can more be charged than the requests that left and got no reply.
         unanswered = Counter()
         for e in self.r.of("requests"):
@@ -803,7 +837,9 @@ class Checker(VersionChecks, ReasonChecks):
                 self.figures["drained"] += 1
                 # On a busy machine a drain can run out of time while it is still being served.
                 is_slow = view.get("state") == "live" and any(
-                    x.done > c["done"] - S for x in self.caps[c["cap"]].served[-1:]
+                    x.done > c["done"] - S
+                    for it in self.caps[c["cap"]].windows()
+                    for x in it.served[-1:]
                 )
                 self.figures["drains_cut_short"] += is_slow
                 self.need(
@@ -952,7 +988,7 @@ class Checker(VersionChecks, ReasonChecks):
                         cap.id,
                     )
                     for cap in self.caps.values()
-                    if cap.made["done"] < good[-1]["sent"]
+                    if cap.made["done"] < good[-1]["sent"] and not cap.is_window
                 }
                 for c, _, receipt in [
                     it for it in self.r.receipts if it[0]["done"] < good[-1]["sent"]

@@ -29,6 +29,7 @@ from world import (
 )
 
 PEERS = list(MIRRORS)
+FAREWELL = "farewell.json"
 BLOWS = ["kill", "kill", "pause", "pause", "mute", "deaf", "cut"]
 ON_GRANTORS = ["crash_grantor"] * 2 + [
     "pause_grantor",
@@ -90,6 +91,7 @@ ON_CACHES = ["strike_cache"] * 3 + [
     "strike_sources",
     "dismiss_cache",
 ]
+ON_STOPS = ["stop_among_racers", "stop_without_majority", "stop_halfway", "stop_twice_over"]
 ON_RESERVES = ["unpushed"] * 3 + ["forfeits"] * 2 + ["recall"]
 EVERYTHING = (
     ON_RESERVES * 2 + ON_CREDIT * 3 + ["replace_member"] * 2 + ON_GRANTORS + ON_LINKS + ON_PEERS
@@ -146,6 +148,8 @@ PROFILES = {
     "peer-disks": ["peer_bad_disk"] * 4 + ["ambush", "crash_grantor"],
     "long": ["long_absence"],
     "whole": EVERYTHING + (ON_RESTING + ON_CACHES) * 3 + ["jump_clocks", "flaky_links"] * 6,
+    "windows": ["ambush_windows"] * 4 + ON_CREDIT + ["ambush", "crash_peer", "split_grantors"],
+    "stops": ON_STOPS + ["crash_grantor"],
     "liar": ON_CREDIT + ["ambush"],
     # A control that must fail: it passes --vouch for an old disk, which is documented to undo revocations.
     "vouch": ["revoke_then_crash"],
@@ -155,6 +159,7 @@ NEEDS = (
     dict.fromkeys(ON_MERGERS, "mergers")
     | dict.fromkeys(ON_CACHES, "on-demand")
     | {
+        "ambush_windows": "windows",
         "jump_clocks": "clocks",
         "freeze": "followers",
         "lag_mirror": "followers",
@@ -675,6 +680,23 @@ class Nemesis:
                     cap, ("sweep", 0, 1, 1), 60, role="ghost"
                 )
             time.sleep(dice.uniform(0.2, 1.5))
+
+    def ambush_windows(self, dice):
+        """Revokes or renews a busy job with several windows, which its peers cannot hear of."""
+        windows = dice.choice([2, 4, 16])
+        cap = self.load.grant(
+            dice.choice(AGENTS),
+            dice.choice([4000, HUGE]),
+            steady=True,
+            leaves=windows + dice.choice([0, 0, 1, 5]),
+        )
+        if cap:
+            self.load.widen(cap, windows - 1)
+            self.load.read(cap, ("library", 1500, 200, dice.choice([4, 10**9])), 3, "racer")
+            time.sleep(dice.choice([dice.uniform(0, 0.2), dice.uniform(0.8, 1.6)]))
+            with self.apart(PEERS, GRANTORS, dice.choice(["both", "back"])):
+                self.w.call("admin", dice.choice(["revoke", "revoke", "renew"]), cap=cap["id"])
+                time.sleep(dice.uniform(0.3, 1))
 
     def grudge(self, dice):
         """a0 and a1 lose the peers for 6 s. Well after that, two mirrors lose the grantors. a2 and a3 are the control."""
@@ -1597,6 +1619,54 @@ class Nemesis:
             time.sleep(0.2)  # A process that has only just begun has no signal handler yet.
             with self.down(nodes, signal.SIGTERM):
                 self.hold(dice)
+
+    @contextlib.contextmanager
+    def stopping(self, dice):
+        """One or two peers that have just served small counts, which run out or are revoked meanwhile."""
+        with self.take(dice.sample(PEERS, dice.choice([1, 1, 2]))) as nodes:
+            with self.racing(dice, self.racers(dice, nodes), nodes):
+                yield nodes
+
+    def stop_among_racers(self, dice):
+        with self.stopping(dice) as nodes, self.down(nodes, signal.SIGTERM):
+            time.sleep(dice.uniform(0, 0.5))
+
+    def stop_without_majority(self, dice):
+        """The peers stop while they reach no grantor, and start before or after that ends."""
+        with self.stopping(dice) as nodes, contextlib.ExitStack() as cut:
+            cut.enter_context(self.apart(nodes, GRANTORS + PEERS))
+            with self.down(nodes, signal.SIGTERM):
+                dice.random() < 0.5 and cut.close()
+            time.sleep(dice.uniform(0, 1))
+
+    def stop_halfway(self, dice):
+        """The peers are killed while they stop. A reader that does not hear them may draw that out."""
+        with self.stopping(dice) as nodes, self.apart(nodes, dice.choice([[], AGENTS[:1]])):
+            seconds = dice.choice([0.01, 0.1, 1.7]) * dice.random()
+
+            def stop():
+                for node in nodes:
+                    self.w.notice_death(node)
+                    self.w.procs[node].ended_by_us = True
+                    self.w.procs[node].send_signal(signal.SIGTERM)
+                time.sleep(seconds)
+                for node in nodes:
+                    self.w.end(node)
+
+            with self.span("kill", stop, lambda: list(map(self.w.start, nodes)), nodes=nodes):
+                pass
+
+    def stop_twice_over(self, dice):
+        """The totals that a stop without a majority left in a home come back after they were delivered."""
+        with self.stopping(dice) as nodes:
+            files = [self.w.homes[node] / FAREWELL for node in nodes]
+            with self.apart(nodes, GRANTORS + PEERS), self.down(nodes, signal.SIGTERM):
+                kept = {file: file.read_bytes() for file in files if file.exists()}
+            time.sleep(dice.uniform(0.5, 2))
+            with self.down(nodes):
+                for file, totals in kept.items():
+                    file.write_bytes(totals)
+                    self.w.note("disk", state="old_farewell")
 
     def pause_peer(self, dice):
         with self.take(dice.sample(PEERS, dice.choice([1, 1, 2, 3]))) as nodes, self.paused(nodes):

@@ -12,6 +12,7 @@ from pathlib import Path
 from world import AGENTS, CACHES, CROWD, FOLDERS, GRANTORS, MIRRORS, RELAYS
 
 NEVER = float("inf")
+COUNT = 2**53  # The largest count.
 S = 1_000_000
 REFILL = S // 5
 SETTLE = 2 * S  # "Calm" begins this long after the last fault.
@@ -102,6 +103,7 @@ class Cap:
     )
     renewal: "Cap | None" = None
     copies: int = 1  # How many of a crowd it stands for.
+    is_window: bool = False  # Its holder's library opened it, and reads under it for its parent.
     children: list = field(default_factory=list)
     served: list = field(default_factory=list)  # Replies, in the order sent.
     aimed: list = field(default_factory=list)  # Calls that may have revoked it directly.
@@ -120,6 +122,10 @@ class Cap:
 
     def subtree(self):
         return [self] + [cap for child in self.children for cap in child.subtree()]
+
+    def windows(self):
+        """It and its further windows."""
+        return [self] + [child for child in self.children if child.is_window]
 
     def after(self, time):
         return self.served[bisect.bisect_right(self.served, (time, NEVER)) :]
@@ -210,6 +216,16 @@ class Record:
                 self.reissued += [cap.id] * (cap.id in self.caps)
                 self.caps[cap.id] = cap
                 cap.parent and cap.parent.children.append(cap)
+        # No call of ours returns a window. It is taken to be as old as its parent, and to have no count.
+        for row in self.audit:
+            if row["action"] == "window_opened":
+                leaf = self.caps[row["parent"]]
+                made = {key: leaf.made[key] for key in ("sent", "done")} | {"pooled": True}
+                self.caps[row["cap"]] = window = Cap(
+                    row["cap"], leaf, leaf.holder, COUNT, leaf.folders, made, is_window=True
+                )
+                window.living, window.pin = leaf.living, leaf.pin
+                leaf.children.append(window)
         for x in self.served:
             self.caps[x.cap].served.append(x)
         waits = [

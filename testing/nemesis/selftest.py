@@ -5,7 +5,7 @@ import zlib
 from collections import Counter
 
 from check import Checker
-from record import Read, Record, Reply, S
+from record import COUNT, Read, Record, Reply, S
 from world import GRANTORS, MIRRORS, content, living_content
 
 CRC = zlib.crc32(content(1, 0, 0)[:16])
@@ -221,6 +221,21 @@ class Story:
         self.drain["role"] = "churn"
         self.call("tree", 35, [self.views["C"]], label="final")
 
+    def open_windows(self, opened, leak=64):
+        """J may have two windows. It is revoked at 10 s, and each further one then serves `leak` reads."""
+        self.call("grant", 1, ["J"], to=["a2"], reads=200, scope=None)
+        self.row("granted", "J", 200, parent=None, device="a2", served=0)
+        self.note("cli", 2, args=["top-up", "J", "--windows", "1"], sent=S, code=0, err="")
+        views, out = [self.view("J", None, "revoked", 0, granted=200, returned=200)], 64 * opened
+        for id in [f"J{n}" for n in range(opened)]:
+            self.row("window_opened", id, COUNT, parent="J"), self.serve(id, 10.1, leak)
+            views.append(self.view(id, "J", "revoked", leak, granted=COUNT, returned=COUNT))
+            views[-1]["pooled"] = True
+            views[0]["subtree_served"] += leak
+        receipt = {"revoked": 1 + opened, "outstanding": out}
+        self.call("revoke", 10, receipt | {"held_by": [{"peer": "p1", "units": out}]}, cap="J")
+        self.row("revoked", "J", out), self.call("tree", 35, views, label="final")
+
     def reset(self, lost, charged):
         """While a0's connections are being reset, some requests get no reply."""
         self.fault("resets", 3, 4, pairs=[["a0", "p0"]])
@@ -266,6 +281,9 @@ class Story:
 PLANTED = [
     ("a 65th read", "leak_64", lambda s: s.serve("A", 10.5, 1)),
     ("64 for each peer", "leak_64", lambda s: s.serve("A", 10.5, 64, "p2")),
+    ("a 65th read through a further window", "leak_64", lambda s: s.open_windows(1, 65)),
+    ("a window too many", "windows_allowed", lambda s: s.open_windows(2)),
+    ("a count for each window", "count_bound", lambda s: s.open_windows(4)),
     ("a receipt one short", "receipt_bound", lambda s: s.receipt.update(outstanding=63)),
     ("a receipt that miscounts", "receipt_figures", lambda s: s.receipt.update(revoked=0)),
     (
@@ -601,6 +619,7 @@ if __name__ == "__main__":
     sound = (
         judge(lambda s: None)
         | judge(Story.renew_then_revoke)
+        | judge(lambda s: s.open_windows(1))
         | judge(lambda s: s.reset(lost=5, charged=5))
         | judge(lambda s: s.lose_reserve(19, 300, 300))
     )

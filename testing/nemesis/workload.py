@@ -37,9 +37,12 @@ class Workload:
         self.w, self.seed, self.peers = world, seed, peers
         self.caps, self.readers, self.reader_ids, self.steady = {}, [], itertools.count(1), []
         self.lock, self.over, self.removed = threading.RLock(), threading.Event(), set()
+        self.widened = set()
 
     def read(self, cap, style, seconds, role="churn", only=MIRRORS):
         mode, rate, depth, stay = style
+        if "windows" in self.w.features and mode in ("library", "drain", "follow"):
+            self.widen(cap, random.Random(f"{self.seed}/{cap['id']}").choice([0, 0, 1, 3, 7]))
         folders = [
             [f, [endpoint_json(e) for p, e in self.peers.items() if f in MIRRORS[p] and p in only]]
             for f in cap["folders"]
@@ -63,6 +66,12 @@ class Workload:
         )
         self.readers.append((reader, cap, future))
         return future
+
+    def widen(self, cap, more):
+        """Allows `more` windows before the first read, since a reader learns of them with its routes."""
+        if more and cap["id"] not in self.widened:
+            self.widened.add(cap["id"])
+            self.w.cli("admin", "top-up", cap["id"], "--windows", more, must=False, limit=2)
 
     def reading(self):
         return [
