@@ -41,7 +41,9 @@ class Workload:
 
     def read(self, cap, style, seconds, role="churn", only=MIRRORS):
         mode, rate, depth, stay = style
-        if "windows" in self.w.features and mode in ("library", "drain", "follow"):
+        # The checker learns of windows from the last audit, which comes before the restore.
+        may_widen = "windows" in self.w.features and role != "restore"
+        if may_widen and mode in ("library", "drain", "follow"):
             self.widen(cap, random.Random(f"{self.seed}/{cap['id']}").choice([0, 0, 1, 3, 7]))
         folders = [
             [f, [endpoint_json(e) for p, e in self.peers.items() if f in MIRRORS[p] and p in only]]

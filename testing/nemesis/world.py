@@ -241,6 +241,7 @@ class World:
                 "--witness-gone",
             ] * self.vouch
             args += ["--mergers", "always"] * ("mergers" in self.features)
+            args += ["--mergers", "pulse"] * ("pulses" in self.features)
         elif name in RELAYS:
             args = ["relay", "--listen", f"{IP[name]}:7402"]
         else:
