@@ -48,9 +48,10 @@ fn a_busy_job_reads_through_its_windows_until_one_revocation_ends_them_all() {
     let windows = keep_busy(&cluster, &cap, read);
     assert_eq!(cluster.agent(1).json("caps").as_array().unwrap().len(), 1);
 
-    // The end of one window is not the job's.
-    cluster.admin().ok(&format!("revoke {} --wait", windows[0]["id"].as_str().unwrap()));
-    keep_busy(&cluster, &cap, read);
+    // To end one window would not stop the job.
+    let revoke = format!("revoke {} --wait", windows[0]["id"].as_str().unwrap());
+    assert!(cluster.admin().refused(2, &revoke).contains(&format!("a window of {cap}")));
+    read();
 
     cluster.admin().ok(&format!("revoke {cap} --wait"));
     let (served, refusals) = burst(&runtime, &capability);

@@ -14,6 +14,7 @@ impl Ledger {
     /// Also revokes what has replaced the capability.
     pub(crate) fn revoke(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let caps = self.with_replacements(call.by, id)?;
+        caps.iter().try_for_each(|it| self.require_no_window(*it, "revoke that"))?;
         let mut undrawn = 0;
         if let Some((pool, member)) = self.standing_pool_of(id) {
             for pool in self.with_other_half(pool) {

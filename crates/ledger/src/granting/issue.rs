@@ -255,6 +255,7 @@ impl Ledger {
             let fault = "only the share's owners or the holder of an ancestor may top up; ask them";
             return Err(Refusal::Denied(fault.into()));
         }
+        self.require_no_window(slot, "top that up instead")?;
         if let Some(pool) = self.drawn_from(slot) {
             let pool = self.caps.id(pool);
             let fault = format!("this is a member's leaf of {pool}; top that up instead");

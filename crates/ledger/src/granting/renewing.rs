@@ -74,9 +74,7 @@ impl Ledger {
             let fault = "a holder cannot renew its own capability; ask its issuer";
             return Err(Refusal::Denied(fault.into()));
         }
-        if let Some(leaf) = self.widened_by(slot).map(|it| self.caps.id(it)) {
-            return Err(Refusal::BadInput(format!("this is a window of {leaf}; renew that")));
-        }
+        self.require_no_window(slot, "renew that")?;
         self.require_not_provisional(slot)?;
         Ok(slot)
     }

@@ -67,12 +67,14 @@ impl Ledger {
             RECENT_LEAVES => self.recent.0[place as usize],
             run => (*self.runs.get(run - FIRST_RUN)?.leaves.get(place as usize)?)?,
         };
-        let cap = self.caps.get(leaf).filter(|_| self.may_revoke(by, leaf))?;
+        self.caps.get(leaf).filter(|_| self.may_revoke(by, leaf))?;
+        let leaf = self.widened_by(leaf).unwrap_or(leaf);
+        let cap = &self.caps[leaf];
         Some(Meter {
             device: self.devices[cap.holder].name.clone(),
             team: self.team_name_of(cap.holder),
             cap: Some((self.caps.id(leaf), self.shares[cap.share].name.clone())),
-            served: cap.own_served(),
+            served: self.served_through_windows(leaf),
         })
     }
 }

@@ -1,5 +1,6 @@
 //! How many windows a capability may be read through, and which of its children are those.
 
+use countdown_model::Refusal;
 use countdown_tables::Slot;
 
 use crate::state::Ledger;
@@ -12,8 +13,24 @@ impl Ledger {
 
     /// The live children that are windows of `leaf`.
     pub(crate) fn further_windows_of(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
-        let all = self.further_windows.range((leaf, 0)..=(leaf, Slot::MAX));
-        all.map(|(_, window)| *window).filter(|it| !self.caps.is_revoked(*it))
+        self.all_windows_of(leaf).filter(|it| !self.caps.is_revoked(*it))
+    }
+
+    /// What was served under `leaf` itself and through its further windows.
+    pub(crate) fn served_through_windows(&self, leaf: Slot) -> u64 {
+        self.all_windows_of(leaf).chain([leaf]).map(|it| self.caps[it].own_served()).sum()
+    }
+
+    fn all_windows_of(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
+        self.further_windows.range((leaf, 0)..=(leaf, Slot::MAX)).map(|(_, window)| *window)
+    }
+
+    /// A command on one window of a live job would seem to work and change nothing: the job opens another.
+    pub(crate) fn require_no_window(&self, slot: Slot, cure: &str) -> Result<(), Refusal> {
+        let live = self.widened_by(slot).filter(|leaf| !self.caps.is_revoked(*leaf));
+        live.map(|it| self.caps.id(it)).map_or(Ok(()), |leaf| {
+            Err(Refusal::BadInput(format!("this is a window of {leaf}; {cure}")))
+        })
     }
 
     /// The capability that `slot` is a further window of.

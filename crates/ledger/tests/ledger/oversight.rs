@@ -28,7 +28,7 @@ fn revoke_grants(only: Option<Vec<CapId>>) -> Command {
     Command::RevokeGrants { share: name("reel"), only }
 }
 
-fn meters(world: &World, by: &str) -> Vec<(String, Option<CapId>, u64)> {
+pub fn meters(world: &World, by: &str) -> Vec<(String, Option<CapId>, u64)> {
     let (mut all, mut next) = (Vec::new(), Some(0));
     while let Some(cursor) = next {
         let Ok(Answer::Meters(page)) = world.query(by, Query::Meters { cursor }) else { panic!() };

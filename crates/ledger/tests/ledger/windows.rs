@@ -6,6 +6,7 @@ use countdown_model::{CapId, Outcome, Refusal};
 
 use crate::copies::publish;
 use crate::following::{follow, named};
+use crate::oversight::meters;
 use crate::world::*;
 
 fn add(cap: CapId, more: u32) -> Command {
@@ -89,4 +90,33 @@ fn a_late_window_reads_in_the_versions_of_its_parent_and_in_no_other() {
     world.ok("owner", publish(3));
     let window = open(&mut world, "ann", cap)[0];
     assert_eq!([cap, window].map(|it| named(&world, it)), [[2, 3]; 2]);
+}
+
+#[test]
+fn the_meters_name_the_job_and_count_all_its_windows() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 1_000);
+    world.ok("owner", add(cap, 2));
+    for window in open(&mut world, "ann", cap) {
+        world.refill("p0", report(window, 0, 0, 8));
+        world.refill("p0", report(window, 5, 0, 0));
+    }
+    let mut shown = meters(&world, "owner");
+    shown.retain(|(_, cap, _)| cap.is_some());
+    assert_eq!(shown, [("ann".into(), Some(cap), 10)]);
+}
+
+#[test]
+fn a_command_that_would_change_only_one_window_is_refused_and_names_the_job() {
+    let mut world = World::new();
+    let job = world.grant("ann", 1_000);
+    world.ok("owner", add(job, 1));
+    let cap = open(&mut world, "ann", job)[0];
+    let top_up = |units, leaves| Command::TopUpOfKind { cap, units, leaves, writes: false };
+    for command in [Command::Revoke { cap }, top_up(5, None), top_up(0, Some(5)), add(cap, 1)] {
+        let told = world.ask("owner", command).unwrap_err().to_string();
+        assert!(told.contains(&format!("this is a window of {job}")), "{told}");
+    }
+    world.revoke(job);
+    assert_eq!(world.revoke(cap).revoked, 0);
 }
