@@ -28,6 +28,7 @@ use crate::partial::{Part, PartialFiles};
 use crate::rules::require_no_frame;
 use crate::sender::{Sender, Stop};
 use crate::staged::Staged;
+use crate::sweep::is_revoked;
 use crate::trim::{frames_to_trim, shared_frames};
 
 /// Whole files of one connection that may wait for their sync. Each is open.
@@ -311,6 +312,10 @@ impl Session {
             publishing.send(Ready { delivery, reply }).ok();
             let answer = replied.await.map_err(|_| Refusal::NoPeer)?;
             if answer.as_ref().is_err_and(Stop::is_bad_input) {
+                // The sweep forgets which files were a revoked writer's own, so their names look taken.
+                if is_revoked(&sender.client, sender.writer.cap).await {
+                    return Err(Refusal::Revoked.into());
+                }
                 sender.pay_for_an_answer().await?;
             }
             let tally = answer?;

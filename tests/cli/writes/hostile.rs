@@ -11,7 +11,7 @@ use countdown_model::upkeep::Upkeep;
 use countdown_model::{Hash, Outcome, Refusal};
 
 use super::{grant, published, put, receiving, served, staged_bytes};
-use crate::common::{Cluster, MIB, write};
+use crate::common::{Cluster, MIB, eventually, write};
 
 /// A connection of `agent-1` to `admin`.
 async fn connect(cluster: &Cluster) -> RawPeer {
@@ -354,4 +354,27 @@ async fn a_move_takes_only_a_file_that_the_writer_may_delete_and_leaves_it_one_n
     assert_eq!(outcome(commit(&mut peer, 2).await), Some(Outcome::BadInput));
     cluster.admin().ok("share reel --name reel");
     assert_eq!(cluster.admin().ok("ls reel out"), "mine");
+}
+
+#[tokio::test]
+async fn a_retake_that_is_revoked_before_its_commit_is_told_so_and_not_that_its_name_is_taken() {
+    let cluster = receiving(0);
+    let [cap, other] = [(); 2].map(|()| grant(&cluster, "99 --path out"));
+    let mut peer = writer(&cluster, &cap).await;
+    assert_eq!(ask(&mut peer, file("out/f", b"first"), b"first").await, DONE);
+    assert_eq!(commit(&mut peer, 1).await, COMMITTED);
+    let revoke_and_await_the_sweep = |cap: &str| {
+        cluster.admin().ok(&format!("revoke {cap}"));
+        eventually("nothing is staged", || (staged_bytes(&cluster) == 0).then_some(()));
+    };
+    assert_eq!(ask(&mut peer, file("out/f", b"retake"), b"retake").await, DONE);
+    revoke_and_await_the_sweep(&cap);
+    // Once the sweep has come to another capability, it has forgotten whose `out/f` is.
+    let mut later = writer(&cluster, &other).await;
+    assert_eq!(ask(&mut later, file("out/g", b"x"), b"x").await, DONE);
+    revoke_and_await_the_sweep(&other);
+
+    let revoked = FromReceiver::Refused { id: 1, refusal: Refusal::Revoked };
+    assert_eq!(commit(&mut peer, 1).await, Some(revoked));
+    assert_eq!(published(&cluster, "out/f").unwrap(), b"first");
 }
