@@ -14,4 +14,4 @@ Not traced. In the four runs that were looked at, all late reads were of one job
 
 ## Test
 
-`no_job_starves_when_a_third_of_the_mirrors_die` plays seeds from 44 on until one fails, and is expected to fail.
+`no_job_starves_when_a_third_of_the_mirrors_die` plays seeds from 65 on until one fails, and is expected to fail.

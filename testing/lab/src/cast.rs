@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_grantor::found;
-use countdown_model::command::{Command, Done, Issue};
-use countdown_model::group::{Endpoint, Roster};
+use countdown_model::command::{Command, Done, Issue, PROVISIONAL, RequestId};
+use countdown_model::group::{Call, Endpoint, Reply, Roster};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Outcome, Refusal};
 use countdown_wire::{Connection, Group, Home, Identity, Listener, Network, Tls, async_trait};
 use futures::{StreamExt, TryStreamExt};
@@ -220,6 +220,17 @@ pub fn issue(to: Vec<Name>, reads: u64, leaves: u32) -> Issue {
 pub async fn issued(issuer: &Group, command: Command) -> Result<Vec<CapId>, Refusal> {
     match issuer.command(command).await? {
         Done::Issued(ids) => Ok(ids),
+        other => Err(Refusal::BadInput(format!("the group answered a grant with {other:?}"))),
+    }
+}
+
+/// The same for the set-up. While the group leaves it undecided, it is sent again under the same id,
+/// so that it takes effect once.
+pub async fn issued_patiently(issuer: &Group, command: &Command) -> Result<Vec<CapId>, Refusal> {
+    let id = RequestId { floor: 0, nonce: (rand::random::<u64>() | 1) & !PROVISIONAL };
+    let send = || issuer.call(Call::Command(id, command.clone()));
+    match repeat_while(Refusal::is_undecided, send).await? {
+        Reply::Done(Done::Issued(ids)) => Ok(ids),
         other => Err(Refusal::BadInput(format!("the group answered a grant with {other:?}"))),
     }
 }

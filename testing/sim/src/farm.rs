@@ -299,7 +299,7 @@ fn mirrors_that_are_asked_only_for_dead_shots_leave_the_last_home_its_units() {
 #[test]
 #[should_panic(expected = "living shots are late")]
 fn no_job_starves_when_a_third_of_the_mirrors_die() {
-    (44..124).for_each(kill_a_third_of_the_mirrors);
+    (65..145).for_each(kill_a_third_of_the_mirrors);
 }
 
 fn kill_a_third_of_the_mirrors(seed: u64) {

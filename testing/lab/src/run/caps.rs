@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, SetOnce};
 
 use super::latecomers::Failures;
 use super::part::Part;
-use crate::cast::{eventually, in_bulk, issued, patiently, when_known};
+use crate::cast::{eventually, in_bulk, issued, issued_patiently, patiently, when_known};
 
 /// The one share that holds all files.
 pub const SHARE: &str = "lab";
@@ -65,8 +65,9 @@ impl Part {
             self.make_level(level, None).await?;
         }
         let nothing = Version { root: Hash::default(), files: 0, bytes: 0 };
-        self.admin.command(Command::Publish { share: MARKER.parse()?, version: nothing }).await?;
-        Ok(())
+        let marker = Command::Publish { share: MARKER.parse()?, version: nothing };
+        let marked = patiently(|| self.admin.command(marker.clone())).await;
+        marked.map(drop).context("cannot say that the capabilities are made")
     }
 
     /// Makes capabilities whose parents exist. A refusal is an error, unless `failures` counts it.
@@ -178,7 +179,10 @@ impl Part {
             let _room = UNDER_WAY.acquire().await?;
             let command = self.command_for(call)?;
             // A holder on another host may not have joined yet.
-            let made = when_known(|| issued(issuer, command.clone())).await;
+            let made = match failures {
+                Some(_) => when_known(|| issued(issuer, command.clone())).await,
+                None => when_known(|| issued_patiently(issuer, &command)).await,
+            };
             if let (Err(refusal), Some(failures)) = (&made, failures) {
                 failures.note(refusal);
                 return Ok(());

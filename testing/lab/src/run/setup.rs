@@ -50,7 +50,9 @@ impl Part {
             if self.is_first() {
                 try_join(self.cast.found(&self.admin), hashed).await?;
                 let version = stock::manifests(self)?[0].version();
-                self.admin.command(Command::Publish { share: share.clone(), version }).await?;
+                let publish = Command::Publish { share: share.clone(), version };
+                let published = patiently(|| self.admin.command(publish.clone())).await;
+                published.context("cannot publish the files")?;
             } else {
                 hashed.await?;
             }
