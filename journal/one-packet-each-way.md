@@ -69,7 +69,7 @@ A wrong guess: after all grantors stall, the model stood still for a second more
 ## Routes
 
 An answer searched the index twice, looked up every copy of a hot shot before it chose eight, and was cloned to be encoded. It now searches once, and looks up only the first few in order. A mirror is told of the same eight sources for all its readers, so that it needs fewer lines.
-That has not been timed.
+**That showed no gain.** On a busy machine, two followers with one thread each gave 3,200 to 3,700 answers a second, and a build from just before 3,100 to 3,900. The builds' options differed too. The profile is flat: comparing paths and allocating lead it. So the first 1.5 s are not mended, and fewer questions are the cure.
 
 ## Idle peers
 
@@ -78,10 +78,22 @@ A grantor now takes 65,536, or five sixths of its files. An idle peer does not g
 
 30,000 real connections were not tried, as a process here may open 20,000 files.
 
+## A set-up that failed at full size
+
+The next run on the machines died twice in its set-up, while 30,000 devices joined. Neither failure was reproduced, and the grantors' figures were not recorded.
+
+| The lab was told | What is known |
+|---|---|
+| "The grantors are overloaded", for a delegation over a new connection, about 20 s in | A command gives up after 6 s. With the loopback held to about 43,000 packets a second, one that dials beside 10,000 returning devices waited up to 2.0 s in release 0.7 and 2.8 s now. Beside 15,000 joins it waited 4.2 s in 0.7, and the new build did not finish within the 65 s that both were given. With no cap, the new build was the quicker. So a full card is the likely cause, and a regression is neither shown nor ruled out |
+| "The request is too old to be told from a repeat" | By reading, this was the last command of the set-up. Its link had been idle while the ledger forgot older results, so its floor was stale. A link starts such a command over only if it was sent once, and a slow dial sends it twice |
+
+The same set-up passed on one machine, with one core for each grantor and a quarter of the servers. The lab now repeats both kinds of command, the first under its own id. With all grantors stopped for 9 s in the set-up it used to die, and now passes. The product is unchanged.
+
 ## What stands in the way
 
 - Routes are still four questions for each job. The holder could hand its signed answer to its mirrors.
 - In a sudden crowd, peers that are not yet busy all send to the leader until mergers are seated. That is the gap between the last row and pulses for every peer.
 - With two grantors left, 1,000 busy peers need more packets than there are.
 - A backlog drains no faster than the servers' links allow, which on those machines was at most twice the offered rate.
+- A command that dials waits in a full card's queue behind any crowd. Its rank helps only once it is at the door.
 - An idle mount asks about its capability every second. It should be told.
