@@ -23,7 +23,7 @@ A tester who wrote none of these listed what is promised, recorded what clients 
 |---|---|
 | [Revoking the top row of `top` could spare a job with windows](bugs/revoked-window-spares-its-job.md) | Following the guide |
 | [A revoked writer was told that its name was taken](bugs/revoked-retake-is-called-taken.md) | The audit's site rounds |
-| A paced job's waiting reads learned of its revocation at two a second, the last after 10 s. Only served replies renewed the pace's lag | `calls_end`, seed 9111 |
+| [A paced job's waiting reads learned of its revocation at two a second](bugs/revoked-crowd-is-refused-slowly.md) | `calls_end`, seed 9111 |
 
 ## The fault check's runs
 
