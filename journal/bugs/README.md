@@ -245,6 +245,7 @@ Those are model-labelled.
 - [An administrator shuts a path, and is told that it failed](revoke-by-path-reports-failure.md)
 - [`revoke --share --path --wait` said 0 outstanding while the paths could be read](revoke-by-path-wait-too-early.md)
 - [`revoke ID --wait` succeeded after a renewal, and the holder read on](revoke-misses-renewal.md)
+- [Revoking the fastest capability in `top` did not stop a job with several windows](revoked-window-spares-its-job.md)
 - [`revoke --path` of numbered folders also revokes what their links lead to](revoking-numbered-folders-ends-other-grants.md)
 - [The Rust client gave writes where it was asked for reads](rust-client-mixes-kinds-of-count.md)
 - [A second `remove --transfer-to` named a new heir and changed nothing](second-transfer-is-untrue.md)
@@ -907,6 +908,7 @@ Those are model-labelled.
 - [A read is refused only after more than 10 s](refusal-after-ten-seconds.md)
 - [A read that every peer refuses can last 11 s](refused-read-keeps-its-last-chance.md)
 - [A renewal ended a member's mount and gateway](renewal-kills-members-tools.md)
+- [A paced job's waiting reads learned of its revocation at two a second](revoked-crowd-is-refused-slowly.md)
 - [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
 - [A reader that fell a little behind had reads refused](starved-reader-is-refused.md)
 - [Reads that only waited used up the reader's processors](waiting-reads-burn-the-readers-cores.md)
@@ -1279,6 +1281,7 @@ Those are model-labelled.
 - [Jobs read half of a retake, and exit with 0](retake-is-read-half-old.md)
 - [A retake on exFAT or NFS lost the owner's save](retake-on-exfat-loses-a-save.md)
 - [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
+- [A revoked writer was told that its own file's name was taken](revoked-retake-is-called-taken.md)
 - [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
 - [A shorter retake kept the old take's tail](shorter-retake-keeps-old-tail.md)

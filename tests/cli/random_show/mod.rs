@@ -20,8 +20,10 @@ use std::time::Duration;
 
 use countdown_client::{Client, Inventory};
 use countdown_content::Library;
+use countdown_mirror::LastPublished;
 use countdown_model::SharePath;
 use countdown_model::upkeep::LastWork;
+use countdown_wire::Home;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -105,14 +107,17 @@ fn noted_roots(cluster: &Cluster, owner: &str) -> Vec<u64> {
     serde_json::from_value(note["made"].clone()).unwrap()
 }
 
-/// Whether the last version of some home is one that no home has noted, as its watch was killed too soon.
+/// Whether some home would now name a last version that no home has noted: its watch was killed too soon,
+/// or its store has one that its library does not list.
 fn has_an_unnoted_version(cluster: &Cluster, owners: &[&str]) -> bool {
     let noted = Vec::from_iter(owners.iter().flat_map(|it| noted_roots(cluster, it)));
     owners.iter().any(|owner| {
-        let library = Library::open(cluster.device(owner).home.join("library")).unwrap();
+        let home = Home::new(cluster.device(owner).home);
+        let library = Library::open(home.library_dir()).unwrap();
         // The share is the group's first.
-        let newest = library.newest(0).ok().flatten();
-        newest.is_some_and(|it| !noted.contains(&LastWork::short(it.root)))
+        let work = LastPublished::of(&home, &"reel".parse().unwrap()).tell(&library, 0).unwrap();
+        let unnoted = work.newest.filter(|it| !noted.contains(&LastWork::short(*it)));
+        unnoted.inspect(|root| eprintln!("  {owner} has the unnoted version {root}")).is_some()
     })
 }
 

@@ -10,6 +10,7 @@
 //! The one exception is a job's folder that loses a file. The file stays, `share` fails and a watch says so, and
 //! the option that they name deletes it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::Write;
@@ -266,10 +267,13 @@ impl<'a> Studio<'a> {
         self.owners.iter_mut().for_each(|owner| owner.watch = None);
         let names = super::names(self.cluster, &self.follower);
         self.grantors.restore(self.cluster, &DEVICES);
-        let is_unnoted = self.has_watched && super::has_an_unnoted_version(self.cluster, &DEVICES);
+        let is_unnoted =
+            || self.has_watched && super::has_an_unnoted_version(self.cluster, &DEVICES);
         let share = |options: &str| self.run_share(at, options, |ran| ran.code != 6);
-        if is_unnoted {
-            eprintln!("  a watch was killed before it had noted its version");
+        let first = (!is_unnoted()).then(|| share(""));
+        // A peer looks into its store only some time after its start, and at the latest for this `share`.
+        let is_held_up = |ran: &Ran| ran.stderr.contains("no owner could hand in") && is_unnoted();
+        if first.as_ref().is_none_or(is_held_up) {
             let ran = share(" --allow-exposure");
             if ran.code != 0 {
                 assert!(
@@ -279,6 +283,8 @@ impl<'a> Studio<'a> {
                 self.share(at, &format!(" --allow-revert{DELETE} --allow-exposure"), &[0]);
             }
         } else {
+            let first = Cell::new(first);
+            let share = |options: &str| first.take().unwrap_or_else(|| share(options));
             super::share_after_a_restore(
                 self.cluster,
                 &DEVICES,

@@ -83,6 +83,8 @@ impl Ledger {
         let (teams, count) = (&self.teams, self.devices.count());
         let named = self.devices.numbers(0).filter(|it| self.devices[*it].name.is_team());
         ensure!(named.eq(teams.all.keys().copied()), "a team lacks one of its records");
+        let live = teams.all.keys().filter(|it| !self.devices[**it].removed).count();
+        ensure!(live as u64 <= self.devices.members(), "the members are miscounted");
         for (&device, id) in &teams.by_device {
             let team = teams.all.get(id).filter(|_| device < count).ok_or("a team is missing")?;
             let is_listed = team.members.contains(&device) || self.devices[device].removed;
