@@ -6,7 +6,7 @@ An entry marked † was partly replaced, and says at its top by what.
 
 | Area | Entries |
 |---|---|
-| Start here | [The ten entries to read first](../CONTRIBUTING.md#read-first), [prior art, and where we depart](prior-art.md), [the baseline](baseline.md), [a shorter manual](a-shorter-manual.md) |
+| Start here | [The ten entries to read first](../CONTRIBUTING.md#read-first), [prior art, and where we depart](prior-art.md), [the baseline](baseline.md), [a shorter manual](a-shorter-manual.md), what was moved out of it on [reading](moved-from-the-manual-of-reading.md) and on [publishing](moved-from-the-manual-of-publishing.md) |
 | The main job since 0.7 | [Where the time goes, at full size](where-the-time-goes.md), [timed against 0.7](starts-load-and-sites-timed.md), [stamps on reads](stamps-on-reads.md), [credit at birth](credit-at-birth.md), [admission](admission.md), [sick disks](sick-disks.md), [sites](sites.md), [long links](sites-long-links.md), [routes through a neighbour](routes-through-a-neighbour.md), [one cache for a device](one-cache-for-a-device.md), [reads that go on](reads-that-go-on.md), [a private view](a-private-view.md), [dates in tables](dates-in-tables.md), [a mirror's first copy](a-mirrors-first-copy.md), [a lab that can judge overload](a-lab-that-can-judge-overload.md), [the changed tests, read again](second-reading-of-starts-and-load.md) |
 | Its second pass | [Pacing a crowd](pacing-a-crowd.md), [overlapping syncs](overlapping-syncs.md), [the hops of a start](hops-of-a-start.md), [checks of credit](checks-of-credit.md), [copies beside reads](copies-beside-reads.md), [several windows](several-windows.md), [an orderly stop](an-orderly-stop.md), [one packet each way](one-packet-each-way.md), [faults among windows and previews](faults-among-windows-and-previews.md), [its changed tests, read again](second-reading-of-size-and-history.md), [two failures in a crowded run](two-failures-in-a-crowded-run.md), [tools beside their floor](tools-beside-their-floor.md) |
 | Editing and upgrades | [Exact bases](exact-bases.md), [folders in a delivery](folders-in-a-delivery.md), [`log` and `diff`](log-and-diff.md), [tags and reverts](tags-and-reverts.md), [a week of editing](a-week-of-editing.md), [upload links](upload-links.md), [trying upgrades and uploads](trying-upgrades-and-uploads.md), [edit capabilities](edit-capabilities.md), [a share's name](a-shares-name.md), [submitting](submitting.md), [rolling upgrades](rolling-upgrades.md), [the lines between crates](the-house.md) |

@@ -128,8 +128,8 @@ Misses are in bold. The scenario has three more targets, for the 18 s that inclu
 
 No read was served after a revocation in these two runs. The plots are of an earlier and better run of the quarter, with every reader.
 
-![Reads and refills a second](../docs/scale/cooperative-rate.svg)
-![The p99 of reads and refills](../docs/scale/cooperative-wait.svg)
+![Reads and refills a second](scale/cooperative-rate.svg)
+![The p99 of reads and refills](scale/cooperative-wait.svg)
 
 ### Failures and crowds
 

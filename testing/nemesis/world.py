@@ -44,7 +44,7 @@ LINK_FAULTS = {
 }
 METRICS = 7409
 PEER_BUGS = ["rest-forever", "long-reserve"]
-IP = {name: f"10.77.0.{10 + i}" for i, name in enumerate(HOSTS + CLIENTS)}
+IP = {name: f"10.19.0.{10 + i}" for i, name in enumerate(HOSTS + CLIENTS)}
 
 
 def now():
@@ -117,7 +117,7 @@ class World:
             ips = [IP[n] for n in (CLIENTS if name == "clients" else [name])]
             outer = [
                 f"link add name to-{name} type veth peer name eth0 netns {self.ns(name)}",
-                f"addr add 10.77.0.1/32 dev to-{name}",
+                f"addr add 10.19.0.1/32 dev to-{name}",
                 f"link set dev to-{name} up",
             ]
             outer += [f"route add {ip}/32 dev to-{name}" for ip in ips]
@@ -127,8 +127,8 @@ class World:
                 "link set dev eth0 up",
             ]
             inner += [
-                "route add 10.77.0.1/32 dev eth0",
-                f"route add 10.77.0.0/24 via 10.77.0.1 src {ips[0]}",
+                "route add 10.19.0.1/32 dev eth0",
+                f"route add 10.19.0.0/24 via 10.19.0.1 src {ips[0]}",
             ]
             sh("ip", "-n", self.ns(name), "-batch", "-", text="\n".join(inner))
         sh("ip", "netns", "exec", router, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
