@@ -6,6 +6,8 @@ use countdown_model::RoundTrip;
 
 /// A dial, or a connection that has fallen silent, is given up after this long.
 pub const GIVE_UP: Duration = Duration::from_secs(3);
+/// For this long a silent group counts as slow. A read waits longer for its unit.
+pub const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// The timing of one connection. A remote that owes an answer is pinged after one
 /// [`RoundTrip::silent_after`], and counts as silent after a second.

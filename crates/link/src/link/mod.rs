@@ -15,6 +15,7 @@ use crate::calls::Calls;
 use crate::checking::Checking;
 pub use crate::grantors::Failure;
 use crate::grantors::Grantors;
+use crate::liveness::CUT_OFF_AFTER;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
 use crate::{Distances, GIVE_UP, Grace, Rank};
 
@@ -395,6 +396,10 @@ impl<C> Link<C> {
                     path.on_checked(now, answer.number);
                 }
                 self.outputs.push_back(Output::Checked(answer));
+                // These answers keep pings away, so no pong would ever expose a silent merger.
+                if is_current && self.owed_since.is_some_and(|at| now >= at + CUT_OFF_AFTER / 2) {
+                    self.doubt_merger(now);
+                }
             }
             FromGrantor::MajorityDistance(distance) => path.majority_distance = distance.into(),
             FromGrantor::Expect { cap, reader } => {
@@ -485,13 +490,17 @@ impl<C> Link<C> {
     }
 
     /// The grantor is well, so whatever stands between it and the run's notices may not be.
-    fn on_pong_while_refilling(&mut self, now: Instant) {
+    fn doubt_merger(&mut self, now: Instant) {
         if self.is_seated && self.unanswered.is_some() && self.merger_silent_at.is_none() {
             // A ping for another reason must not hurry a merger that is not yet late.
             let owed = self.owed_since.unwrap_or(now);
             let due = |path: &Path| now.max(owed + path.patience()) + path.patience() / 4;
             self.merger_silent_at = self.path().map(due);
         }
+    }
+
+    fn on_pong_while_refilling(&mut self, now: Instant) {
+        self.doubt_merger(now);
         if now >= self.noticed + WATCHERS_HEARTBEAT
             && self.path().is_some_and(|path| path.leader.is_some() && !path.leads())
         {

@@ -9,14 +9,13 @@ use countdown_model::{Position, Refusal, RoundTrip};
 use super::{Link, Output, PROBE};
 use crate::calls::CALL_LIMIT;
 use crate::grantors::Want;
+use crate::liveness::CUT_OFF_AFTER;
 use crate::path::{HEARTBEAT, Path, Probe, WATCHERS_HEARTBEAT};
 use crate::{GIVE_UP, Rank, Step};
 
 /// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
 /// Spare paths are kept as long, so that a grantor which is slow now and then causes one dial.
 const IDLE: Duration = Duration::from_secs(15);
-/// For this long a silent group counts as slow. A read waits longer for its unit.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 /// Once a commit has been owed for this long, every grantor is asked this often for its majority.
 const DOUBTERS_HEARTBEAT: Duration = Duration::from_millis(200);
 
