@@ -314,6 +314,7 @@ Those are model-labelled.
 
 - [`grantor add` could fail to bring back a member that the majority needed](add-does-not-bring-member-back.md)
 - [Adding beside a hung leader stops reads](adding-beside-a-hung-leader-stops-reads.md)
+- [A peer stays with a silent merger while its checks are answered](checks-hide-a-silent-merger.md)
 - [Ending all of a share's appointments was one entry of the log](closing-shares-is-one-entry.md)
 - [A grantor that was cut off handed out dead routes](cut-off-grantor-gives-dead-routes.md)
 - [A grantor that was cut off handed out an old version](cut-off-grantor-gives-old-version.md)
