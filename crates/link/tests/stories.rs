@@ -335,6 +335,26 @@ fn a_leader_that_answers_batches_and_commits_none_is_asked_whether_it_has_a_majo
 }
 
 #[test]
+fn a_silent_merger_is_left_though_answered_checks_keep_pings_away() {
+    let mut device = Device::new();
+    device.link.is_peer = true;
+    device.welcome(0);
+    device.wait(0);
+    device.link.on_seated(true);
+    device.link.refill(device.now, Batch { sequence: 1, ..Batch::default() });
+    let left = (1..1_000).find(|&number| {
+        device.now += MS;
+        device.link.check(device.now, Check { run: 1, number });
+        let answer = Checked { run: 1, number, gap_us: 0, stopped: Some(Vec::new()) };
+        device.hear(0, FromGrantor::Checked(answer));
+        device.link.tend(device.now, 0);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| device.link.poll_output()));
+        outputs.iter().any(|output| matches!(output, Output::Seat(None)))
+    });
+    assert!(left.is_some(), "the merger was kept for a second");
+}
+
+#[test]
 fn a_question_that_leads_to_a_revocation_dials_ahead_of_a_crowd() {
     let mut device = Device::new();
     device.link.ends_access = true;
