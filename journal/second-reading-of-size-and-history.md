@@ -8,7 +8,7 @@ None of these hides a broken count or leak.
 
 | Where | What it no longer shows | Way back |
 |---|---|---|
-| The lab's `checks/credit.rs` | It excuses 48 units, and half of the count, for each *election* that a crash is near. The old rule took the lesser of crashes and elections. So one crash before two quick elections may now cost 96, where the manual says 48. In every other way it is much stricter | Count each crash at one election only |
+| The lab's `checks/credit.rs` | It excuses 48 units, and half of the count, for each *election* that a crash is near. The old rule took the lesser of crashes and elections. So one crash before two quick elections may now cost 96, where the manual says 48. In every other way it is much stricter | Done: a crash counts at one election only, and a test holds it to 48 |
 | The scheduler's story of a far, slow path | It asked for 16 connections on any such path. It now asks for one, unless the peer reports loss. So a path that shapes each flow gets no more connections, and no scenario has such a path. The test follows the product | A scenario with a rate for each flow |
 | The lab's `bench refill` with a flood | A mirror now asks for the routes that the agent asked for, and mirrors get eight sources. That is truer, but lighter, so its figures do not compare with earlier ones | Say so beside the figures |
 | The simulation | One seed in eight now pulses. It came from the four in eight that had the product's own setting | Take it from the seeds that force mergers |

@@ -1,6 +1,6 @@
 //! What a leaf may lose when a leader and a peer that the leaf never asked fail together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::plan::{CapIndex, DeviceIndex, Node};
 use crate::record::Office;
@@ -38,15 +38,18 @@ impl Falls<'_> {
         for office in self.offices {
             terms.entry(office.term).and_modify(|at| *at = office.at.min(*at)).or_insert(office.at);
         }
-        let mut risks = Vec::new();
+        // A crash costs a leaf its credit once, however many elections follow.
+        let (mut risks, mut paid) = (Vec::new(), BTreeSet::new());
         for elected in terms.into_values().skip(1) {
             let (crashes, mut sums) = (self.crashes_with(elected), BTreeMap::new());
-            for leaf in leaves {
+            for (index, leaf) in leaves.iter().enumerate() {
                 // A crash that the leaf met is excused with its whole window.
                 let has_met =
                     |crash| leaf.parts.iter().any(|own| own.before_crashes.contains_key(crash));
                 if !crashes.keys().any(has_met)
-                    && crashes.values().any(|fall| self.may_have_credit(leaf, *fall))
+                    && crashes.iter().any(|(crash, fall)| {
+                        self.may_have_credit(leaf, *fall) && paid.insert((index, *crash))
+                    })
                 {
                     let accounts = self.plan.accounts(leaf.planned);
                     accounts.for_each(|cap| *sums.entry(cap).or_insert(0) += CREDIT);

@@ -41,6 +41,14 @@ fn a_peer_and_a_leader_that_fail_together_explain_48_and_half_of_a_count_at_most
 }
 
 #[test]
+fn one_crash_before_two_quick_elections_explains_48_once() {
+    let mut run = run(2_000, 0, 4, 4);
+    let at = 4 * SECOND + SECOND / 2;
+    run.record.offices.push(Office { at, grantor: 2, term: 3, mergers: 0 });
+    assert_excuses(run, 48);
+}
+
+#[test]
 fn seconds_apart_they_explain_nothing_unless_the_peer_was_silent_meanwhile() {
     assert_excuses(run(2_000, 0, 1, 5), 0);
     assert_excuses(run(2_000, 0, 7, 4), 0);
