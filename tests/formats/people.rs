@@ -119,7 +119,7 @@ impl Cast<'_> {
         let large = owner.grant(share.clone(), issue(agent.as_str(), 100_000, &[])).await?[0];
         let small = owner.grant(share, issue(agent.as_str(), 100, &[])).await?[0];
         co_owner.top_up(small, 100_000).await?;
-        let busy = |cap| Report { cap, want: 48, recent: 500, homes: 1, ..Report::default() };
+        let busy = |cap| Report { cap, want: 48, recent: 500, depots: 1, ..Report::default() };
         hold_units(peer.group(), &[busy(large), busy(small)]).await?;
         owner.remove_device(giver, false).await?;
         for cap in [large, small] {

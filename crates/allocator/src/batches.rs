@@ -156,7 +156,7 @@ impl Allocator {
     }
 
     fn report(&mut self, reporter: &mut Reporter, advances: &mut Advances, report: &Report) {
-        let Report { cap, totals: reported, need, want, recent, is_pressed, homes, .. } = *report;
+        let Report { cap, totals: reported, need, want, recent, is_pressed, depots, .. } = *report;
         let bare = |verdict| Update::bare(cap, report.line, verdict);
         let leaf = match self.draft.ledger.caps().find(cap) {
             Found::At(leaf) => leaf,
@@ -191,7 +191,7 @@ impl Allocator {
             want,
             recent,
             is_pressed,
-            homes,
+            depots,
             near,
             checks,
             leftover: false,
@@ -218,7 +218,7 @@ impl Allocator {
         }
 
         let asks = want > before.granted;
-        // A line with a reserve seldom asks, and must still become known as the home.
+        // A line with a reserve seldom asks, and must still become known as the depot.
         let stays = asks || (want > need && self.draft.beyond_allowance(line) > 0);
         let visit = self.habits.on_report(&self.draft.ledger, &demand, served, stays);
         let permit = match near && asks {

@@ -80,16 +80,16 @@ impl Allocator {
         Allocation { units, advanced, verdict }
     }
 
-    /// Gives a busy home a reserve that meets its need, if one is due. Returns the units.
+    /// Gives a busy depot a reserve that meets its need, if one is due. Returns the units.
     fn reserve(&mut self, demand: LineRequest, ask: Ask) -> Option<u64> {
         let (ledger, LineRequest { line, reported, recent, .. }) = (&self.draft.ledger, demand);
-        // Homes that wait for each other's units all get their shares. A sole home must yield.
+        // Depots that wait for each other's units all get their shares. A sole depot must yield.
         // Spare units would be recalled at once while others wait, and then granted again.
         let may_have = demand.checks
             && (ask.rivals == 0 || ask.share.is_some())
             && (ask.need > 0 || !ask.contended)
             && ask.advanceable.is_none_or(|credit| credit == 0)
-            && self.habits.is_home(&demand, &ledger.caps()[line.leaf])
+            && self.habits.is_depot(&demand, &ledger.caps()[line.leaf])
             && ledger.may_reserve(line.leaf)
             && !ledger
                 .caps()

@@ -1,9 +1,9 @@
 //! Whether a leaf keeps to a few peers or hops among many. It can cost only time.
 //!
-//! A leaf that stays does best with its spare units at its peer, its *home*. One that hops does best
+//! A leaf that stays does best with its spare units at its peer, its *depot*. One that hops does best
 //! with them at the leader, as credit. A window is too small for both. See `journal/resting-units.md`.
 //!
-//! A reader with several homes says so. One home has to be told from a hop by the reports.
+//! A reader with several depots says so. One depot has to be told from a hop by the reports.
 
 use std::collections::HashMap;
 
@@ -17,14 +17,14 @@ use foldhash::fast::FixedState;
 use crate::parking::LineRequest;
 use crate::policy::{self, Visit};
 
-/// A leaf hops from this many moves on. One move is a new home, and two are a stray read.
+/// A leaf hops from this many moves on. One move is a new depot, and two are a stray read.
 const MOVES_OF_A_HOPPER: u8 = 3;
-/// A home's lead at first, and at most. So a silent one is replaced after a window of reads.
+/// A depot's lead at first, and at most. So a silent one is replaced after a window of reads.
 const LEADS: [u64; 2] = [WINDOW / 4, WINDOW];
 /// Moves, and leaves that no longer report, are forgotten at this many calls of [`Habits::age`].
 const MAX_AGE: u8 = 2;
-/// A leaf has no more homes than this, whatever a peer says.
-const MAX_HOMES: usize = 8;
+/// A leaf has no more depots than this, whatever a peer says.
+const MAX_DEPOTS: usize = 8;
 
 /// The leaves that have lately asked for units.
 #[derive(Clone, Debug, Default)]
@@ -34,7 +34,7 @@ pub struct Habits(HashMap<Slot, Trail, FixedState>);
 struct Trail {
     /// The run that the leaf last moved to.
     run: RunId,
-    /// By how many reads that run is ahead of all others together. It is the home until it falls
+    /// By how many reads that run is ahead of all others together. It is the depot until it falls
     /// behind, or wants no spare units.
     lead: Option<u64>,
     /// The leaf does better there with no credit: the run could take none, is busy enough for a
@@ -44,12 +44,12 @@ struct Trail {
     /// The ages of the last move and of the last report.
     moved: u8,
     heard: u8,
-    /// The runs that have lately reported as one of several homes, in the order of their last reports.
-    homes: Vec<Home>,
+    /// The runs that have lately reported as one of several depots, in the order of their last reports.
+    depots: Vec<Depot>,
 }
 
 #[derive(Clone, Debug)]
-struct Home {
+struct Depot {
     run: RunId,
     /// The age of its last report.
     heard: u8,
@@ -57,13 +57,13 @@ struct Home {
 
 impl Trail {
     fn visit(&self, run: RunId) -> Visit {
-        let is_home = match self.homes[..] {
+        let is_depot = match self.depots[..] {
             [] if self.lead.is_none() || self.moves == MOVES_OF_A_HOPPER => return Visit::Hop,
             [] if !self.has_settled => return Visit::Hop,
             [] => self.run == run,
-            _ => self.homes.iter().any(|home| home.run == run),
+            _ => self.depots.iter().any(|depot| depot.run == run),
         };
-        if is_home { Visit::Home } else { Visit::Side }
+        if is_depot { Visit::Depot } else { Visit::Side }
     }
 }
 
@@ -78,27 +78,27 @@ impl Habits {
     ) -> Visit {
         let leaf = &ledger.caps()[request.line.leaf];
         if leaf.fetches() {
-            return Visit::Home;
+            return Visit::Depot;
         }
         let (run, lead) = (request.run, (request.want > request.need).then_some(LEADS[0]));
-        let (has_settled, moves, moved, heard, homes) = Default::default();
-        let new = Trail { run, lead, has_settled, moves, moved, heard, homes };
-        let trail = match asks || request.homes > 1 {
+        let (has_settled, moves, moved, heard, depots) = Default::default();
+        let new = Trail { run, lead, has_settled, moves, moved, heard, depots };
+        let trail = match asks || request.depots > 1 {
             true => Some(self.0.entry(request.line.leaf).or_insert(new.clone())),
             false => self.0.get_mut(&request.line.leaf),
         };
         let Some(trail) = trail else { return Visit::Hop };
         trail.heard = 0;
-        trail.homes.retain(|home| home.run != run);
-        if request.homes > 1 {
-            trail.homes.push(Home { run, heard: 0 });
-            // A silent home never passes on that its reader has replaced it.
-            let named = usize::from(request.homes).min(MAX_HOMES);
-            trail.homes.drain(..trail.homes.len().saturating_sub(named));
-            // Whichever home is left alone later is then the only one at once.
+        trail.depots.retain(|depot| depot.run != run);
+        if request.depots > 1 {
+            trail.depots.push(Depot { run, heard: 0 });
+            // A silent depot never passes on that its reader has replaced it.
+            let named = usize::from(request.depots).min(MAX_DEPOTS);
+            trail.depots.drain(..trail.depots.len().saturating_sub(named));
+            // Whichever depot is left alone later is then the only one at once.
             (trail.lead, trail.moves, trail.has_settled) = (None, 0, true);
         }
-        if !trail.homes.is_empty() {
+        if !trail.depots.is_empty() {
             return trail.visit(run);
         }
         trail.lead = match trail.run == run {
@@ -116,26 +116,26 @@ impl Habits {
         trail.visit(run)
     }
 
-    pub fn is_home(&self, request: &LineRequest, leaf: &Cap) -> bool {
+    pub fn is_depot(&self, request: &LineRequest, leaf: &Cap) -> bool {
         let trail = self.0.get(&request.line.leaf);
-        leaf.fetches() || trail.is_some_and(|trail| trail.visit(request.run) == Visit::Home)
+        leaf.fetches() || trail.is_some_and(|trail| trail.visit(request.run) == Visit::Depot)
     }
 
-    /// The part of the window that is due to the line, if its run is one of several homes. They divide
+    /// The part of the window that is due to the line, if its run is one of several depots. They divide
     /// what other runs leave, as those may be silent for good.
     pub fn share(&self, request: &LineRequest, ledger: &Ledger) -> Option<u64> {
-        let homes = &(request.homes > 1).then(|| self.0.get(&request.line.leaf))??.homes;
-        let find = |run| homes.iter().find(|home| home.run == run);
+        let depots = &(request.depots > 1).then(|| self.0.get(&request.line.leaf))??.depots;
+        let find = |run| depots.iter().find(|depot| depot.run == run);
         find(request.run)?;
         let mut others = ledger.inherited_window(request.line.leaf);
-        let mut named = usize::from(request.homes).min(MAX_HOMES);
+        let mut named = usize::from(request.depots).min(MAX_DEPOTS);
         for line in ledger.caps()[request.line.leaf].lines() {
             if find(ledger.runs().serial(line.run)).is_none() {
-                // It may be a home that is not being read, and then needs no share beside its part.
+                // It may be a depot that is not being read, and then needs no share beside its part.
                 (others, named) = (others + line.part(), named.saturating_sub(1));
             }
         }
-        Some(policy::share(others, homes.len().max(named) as u64))
+        Some(policy::share(others, depots.len().max(named) as u64))
     }
 
     pub fn age(&mut self) {
@@ -144,8 +144,8 @@ impl Habits {
             if trail.moved == MAX_AGE {
                 trail.moves = 0;
             }
-            trail.homes.iter_mut().for_each(|home| home.heard += 1);
-            trail.homes.retain(|home| home.heard < MAX_AGE);
+            trail.depots.iter_mut().for_each(|depot| depot.heard += 1);
+            trail.depots.retain(|depot| depot.heard < MAX_AGE);
             trail.heard < MAX_AGE
         });
     }

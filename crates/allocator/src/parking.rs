@@ -30,8 +30,8 @@ pub struct LineRequest {
     pub recent: u16,
     /// Its reads need more than an even part of the window.
     pub is_pressed: bool,
-    /// How many homes its reader says that it has.
-    pub homes: u8,
+    /// How many depots its reader says that it has.
+    pub depots: u8,
     /// Its run is close enough to the leader to gain from credit.
     pub near: bool,
     /// Its run makes checks.

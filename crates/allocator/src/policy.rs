@@ -22,17 +22,17 @@ const BEYOND_CREDIT: u64 = 8;
 /// reads a second, for two syncs, and half as much again to work off an election.
 const LOGGED_UNITS_A_SECOND: f64 = 2_400.0;
 /// A count with less to spare would miss units that rest at the wrong peer, and earns no reserve. So
-/// its leaf relies on credit, even at a home.
+/// its leaf relies on credit, even at a depot.
 const AMPLE: u64 = 4 * WINDOW;
 
 /// What a line is to its leaf.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Visit {
     /// The leaf's spare units rest there.
-    Home,
-    /// The leaf reads there beside its home, so the line gets only what reads wait for.
+    Depot,
+    /// The leaf reads there beside its depot, so the line gets only what reads wait for.
     Side,
-    /// The leaf has no home, so its spare units rest at the leader as credit.
+    /// The leaf has no depot, so its spare units rest at the leader as credit.
     #[default]
     Hop,
 }
@@ -59,7 +59,7 @@ pub struct Ask {
     /// By how much the counts have more free than outstanding.
     pub surplus: u64,
     pub visit: Visit,
-    /// The line's [`share`], if it is at one of several homes.
+    /// The line's [`share`], if it is at one of several depots.
     pub share: Option<u64>,
     /// Its reads need more than that.
     pub is_pressed: bool,
@@ -81,7 +81,7 @@ pub struct Amounts {
     pub credit: u64,
 }
 
-/// The answer to an [`Ask`] of a busy home whose run makes checks.
+/// The answer to an [`Ask`] of a busy depot whose run makes checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reserve {
     pub units: u64,
@@ -94,7 +94,7 @@ impl Ask {
         max_stocked(self.window - self.held).min(self.share.unwrap_or(RESTING))
     }
 
-    /// The allowance that is due to a line with a reserve. Homes that are pressed may have nearly all
+    /// The allowance that is due to a line with a reserve. Depots that are pressed may have nearly all
     /// of the window between them.
     fn allowance(self) -> u64 {
         let left = (WINDOW - (self.window - self.held)).saturating_sub(MIN_HOLDERS);
@@ -117,19 +117,19 @@ fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
     max_stocked(others).max(left.min(LAST_UNITS).saturating_sub(kept)).max(left.min(1))
 }
 
-/// The part of the window for each of `homes`, while other runs hold `others`. Together they get what
+/// The part of the window for each of `depots`, while other runs hold `others`. Together they get what
 /// one would, so a leaf carries on even if all fall silent. The parts are even, as a reader turns to
-/// another home sooner than a part could follow. See `journal/units-at-several-homes.md`.
-pub fn share(others: u64, homes: u64) -> u64 {
-    (max_stocked(others) / homes).max(1)
+/// another depot sooner than a part could follow. See `journal/units-at-several-homes.md`.
+pub fn share(others: u64, depots: u64) -> u64 {
+    (max_stocked(others) / depots).max(1)
 }
 
-/// The most of the window that a home with this `share` may keep.
+/// The most of the window that a depot with this `share` may keep.
 fn widest(share: u64) -> u64 {
     share + share / 4
 }
 
-/// The part of the window to which a home should keep, if it holds too much.
+/// The part of the window to which a depot should keep, if it holds too much.
 pub fn trim(Ask { share, held, need, .. }: Ask) -> Option<u8> {
     share.filter(|share| need == 0 && held > widest(*share)).map(|share| share as u8)
 }
@@ -146,7 +146,7 @@ pub fn room(Ask { window, held, need, lines, rivals, .. }: Ask, leftover: bool) 
     if leftover && room < need.min(MIN_LEFTOVER) { 0 } else { room.min(need) }
 }
 
-/// Tops a home's line up from `held` units to its `recent` reads, as far as the counts allow:
+/// Tops a depot's line up from `held` units to its `recent` reads, as far as the counts allow:
 /// `largest` tells that for an allowance. A line that would get no more than that gets a plain grant.
 pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -> Option<Reserve> {
     let allowance = ask.allowance();
@@ -179,8 +179,8 @@ fn spare(ask: Ask, needed: u64) -> u64 {
         ask.advanceable.map_or(wanted, |it| it.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let most = match (ask.visit, ask.surplus >= AMPLE) {
         (Visit::Side, _) => 0,
-        (Visit::Home, true) => wanted,
-        (Visit::Home, false) => by_credit,
+        (Visit::Depot, true) => wanted,
+        (Visit::Depot, false) => by_credit,
         (Visit::Hop, false) if ask.advanceable.is_some() => 0,
         (Visit::Hop, _) => {
             let by_window = RESTING.saturating_sub(ask.window + needed);
@@ -198,8 +198,8 @@ fn spare(ask: Ask, needed: u64) -> u64 {
 pub fn credit(ask: Ask, needed: u64, spare: u64) -> u64 {
     let most_out = match ask.visit {
         Visit::Hop => WINDOW - BEYOND_CREDIT,
-        Visit::Home | Visit::Side if ask.surplus < AMPLE => RESTING,
-        Visit::Home | Visit::Side => 0,
+        Visit::Depot | Visit::Side if ask.surplus < AMPLE => RESTING,
+        Visit::Depot | Visit::Side => 0,
     };
     let by_window = most_out.saturating_sub(ask.window + needed + spare);
     let by_count = (ask.surplus / 2).saturating_sub(needed + spare);

@@ -199,12 +199,12 @@ impl<W> Budget<W> {
         self.review(now, id);
     }
 
-    /// The reader spreads its reads over `homes` peers, of which this is one.
-    pub fn set_homes(&mut self, now: Time, leaf: Leaf, homes: u8) {
+    /// The reader spreads its reads over `depots` peers, of which this is one.
+    pub fn set_depots(&mut self, now: Time, leaf: Leaf, depots: u8) {
         let Ok((id, line)) = self.line_for(leaf) else { return };
         line.demand.on_announcement(now, 0);
-        self.lines.entry(id).and_modify(|line| line.set_homes(homes, &self.exchange));
-        if homes > 1 && self.takes_reserves {
+        self.lines.entry(id).and_modify(|line| line.set_depots(depots, &self.exchange));
+        if depots > 1 && self.takes_reserves {
             self.pulse.on_busy(now);
         }
         self.review(now, id);

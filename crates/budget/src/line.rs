@@ -43,8 +43,8 @@ const RENEW_AT: u64 = 3;
 const CHANGE_OF_LEADER: Duration = Duration::from_millis(250);
 /// But no earlier than this, or a slow log would get ever more reports.
 const MAX_LAST_PART: Duration = Duration::from_millis(375);
-/// One of several homes asks for the window's last units once one read in this many needs them.
-/// Until then they are kept, in case all homes fall silent.
+/// One of several depots asks for the window's last units once one read in this many needs them.
+/// Until then they are kept, in case all depots fall silent.
 const PRESSED_AT: u16 = 16;
 
 #[derive(Clone, Debug)]
@@ -56,7 +56,7 @@ pub struct Line<W> {
     /// Whether it reports a second after a read, however many units it has left.
     pub is_timed: bool,
     /// How many peers the reader says it spreads its reads over, or 0.
-    pub homes: u8,
+    pub depots: u8,
     /// Its reads of the last second for which an even part of the window was too little.
     pressing: Recent,
     pub waiters: VecDeque<Waiter<W>>,
@@ -128,7 +128,7 @@ impl<W> Line<W> {
             terms: None,
             demand: Demand::default(),
             is_timed: true,
-            homes: 0,
+            depots: 0,
             pressing: Recent::default(),
             waiters: VecDeque::new(),
             queued: false,
@@ -155,13 +155,13 @@ impl<W> Line<W> {
     pub fn on_read(&mut self, now: Time) {
         self.demand.on_read(now);
         let extra = self.account.allowance().saturating_sub(self.even_part());
-        if self.homes > 1 && self.account.spendable() <= extra && extra < self.account.free() {
+        if self.depots > 1 && self.account.spendable() <= extra && extra < self.account.free() {
             self.pressing.on_read(now);
         }
     }
 
     fn even_part(&self) -> u64 {
-        limits::RESTING / u64::from(self.homes.max(1))
+        limits::RESTING / u64::from(self.depots.max(1))
     }
 
     pub fn on_served(&mut self, now: Time) {
@@ -206,23 +206,23 @@ impl<W> Line<W> {
         self.listed.then_some(self.checking)
     }
 
-    /// A line that has been its leaf's only home makes room for the others unasked.
-    pub fn set_homes(&mut self, homes: u8, exchange: &Exchange) {
-        if homes > std::mem::replace(&mut self.homes, homes).max(1) {
+    /// A line that has been its leaf's only depot makes room for the others unasked.
+    pub fn set_depots(&mut self, depots: u8, exchange: &Exchange) {
+        if depots > std::mem::replace(&mut self.depots, depots).max(1) {
             let part = self.even_part();
             self.give_way(exchange, |account| account.narrow(part));
         }
     }
 
     pub fn on_release(&mut self) {
-        (self.homes, self.demand.recent) = Default::default();
+        (self.depots, self.demand.recent) = Default::default();
         self.demand.end_stay();
     }
 
     /// A line that has served nothing is only asked now and then whether the source is back. That is
-    /// no stay, and the reader's homes need the units.
+    /// no stay, and the reader's depots need the units.
     pub fn on_no_source(&mut self) {
-        if self.homes <= 1 && !self.demand.fetches && self.account.totals().served == 0 {
+        if self.depots <= 1 && !self.demand.fetches && self.account.totals().served == 0 {
             self.on_release();
         }
     }
@@ -451,10 +451,10 @@ impl<W> Line<W> {
             && self.account.free() > least
     }
 
-    /// One of several homes has too small a part of the window to wait for [`MIN_REPORT`].
+    /// One of several depots has too small a part of the window to wait for [`MIN_REPORT`].
     fn min_report(&self) -> u64 {
         let third = self.account.allowance().div_ceil(RENEW_AT).clamp(1, MIN_REPORT);
-        if self.homes > 1 { third } else { MIN_REPORT }
+        if self.depots > 1 { third } else { MIN_REPORT }
     }
 
     /// A report that `renounces` gives up any grant that is on its way, and asks for nothing.
@@ -473,7 +473,7 @@ impl<W> Line<W> {
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
         let is_pressed = self.pressing.count(now) > recent / PRESSED_AT;
-        if self.homes > 1 && !is_pressed && self.account.totals().held() > self.account.in_window()
+        if self.depots > 1 && !is_pressed && self.account.totals().held() > self.account.in_window()
         {
             self.account.narrow(self.even_part());
         }
@@ -493,8 +493,8 @@ impl<W> Line<W> {
             ..LastReport::default()
         };
         let reader = (self.terms.is_none() && !renounces).then(|| Box::new(self.leaf.reader));
-        let (cap, homes, allowance) = (self.leaf.cap, self.homes, self.account.in_window() as u8);
-        Report { cap, line, totals, need, want, recent, allowance, is_pressed, homes, reader }
+        let (cap, depots, allowance) = (self.leaf.cap, self.depots, self.account.in_window() as u8);
+        Report { cap, line, totals, need, want, recent, allowance, is_pressed, depots, reader }
     }
 
     /// When the line next needs attention unasked.

@@ -14,8 +14,8 @@ pub struct Options {
     pub cache_dir: Option<PathBuf>,
     /// Most connections to peers. Past it, the one that has been idle longest is closed.
     pub connections: usize,
-    /// How many peers a busy capability reads from, 1 to 4. Several spare it the wait behind one slow
-    /// peer, and make on-demand mirrors fetch more. See `journal/one-scheduler.md`.
+    /// How many peers a busy capability reads from, 1 to 4: its *depots*. Several spare it the wait behind
+    /// one slow peer, and make on-demand mirrors fetch more. See `journal/one-scheduler.md`.
     pub homes: usize,
     /// Told of every reply from a peer.
     pub observer: Option<Observer>,

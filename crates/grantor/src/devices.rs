@@ -357,7 +357,7 @@ impl<'a> Session<'a> {
                 }
                 replica.check(Asked { device: self.device, check, outbox: self.outbox.clone() });
             }
-            Ok(ToGrantor::Serving) => replica.queries.homes.add(self.device, &self.outbox),
+            Ok(ToGrantor::Serving) => replica.queries.arrivals.add(self.device, &self.outbox),
             Ok(ToGrantor::Distance(distance)) => self.distance = Some(distance),
             Ok(ToGrantor::Unfollow(cap)) => {
                 self.follows.remove(&cap);
@@ -518,7 +518,7 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.follows.iter().for_each(|cap| self.replica.subscribers.remove(*cap, &self.outbox));
-        self.replica.queries.homes.remove(self.device, &self.outbox);
+        self.replica.queries.arrivals.remove(self.device, &self.outbox);
         self.detach();
     }
 }

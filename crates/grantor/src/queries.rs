@@ -21,8 +21,8 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
+use crate::arrivals::Arrivals;
 use crate::distances::Distances;
-use crate::homes::Homes;
 use crate::state::State;
 
 /// Holding the state keeps entries from being applied, so a thread may do that a tenth of the time.
@@ -43,7 +43,7 @@ pub struct Queries {
     look_ups: Queue<Query>,
     searches: Queue<(RouteTable, SharePath, Breadth)>,
     pages: Queue<Query>,
-    pub homes: Homes,
+    pub arrivals: Arrivals,
     pub distances: Distances,
     pub surveys: crate::surveys::Surveys,
 }
@@ -82,9 +82,9 @@ impl Queries {
         loop {
             self.searches.until_any().await;
             if let Some((by, ((table, path, breadth), reply))) = self.searches.pop() {
-                let tells_home = breadth == Breadth::First && table.may_refill_early;
+                let tells_depot = breadth == Breadth::First && table.may_refill_early;
                 let routes = table.routes_by(&path, breadth, &self.distances.from(by));
-                tells_home.then(|| self.homes.expect(&routes));
+                tells_depot.then(|| self.arrivals.expect(&routes));
                 let _ = reply.send(Ok(Answer::Routes(routes)));
             }
             yield_now().await;

@@ -6,7 +6,7 @@ pub const WINDOW: u64 = 64;
 pub const RESERVE: u64 = 1_024;
 /// Of a count's free units, at most one in this many is set aside beyond windows.
 pub const FREE_PER_RESERVED: u64 = 8;
-/// The most units of a window that rest at a leaf's homes, so that it can carry on if they fall silent.
+/// The most units of a window that rest at a leaf's depots, so that it can carry on if they fall silent.
 pub const RESTING: u64 = 48;
 /// Most file or listing bytes that one unit pays for.
 pub const OPERATION_BYTES: u32 = 1 << 20;

@@ -38,7 +38,12 @@ pub enum ToPeer {
     Optional,
     /// The holder spreads its reads of `cap` over this many peers, and this is one of them. That
     /// holds until it releases the capability or hangs up. Free and unanswered.
-    Homes { cap: CapId, homes: u8 },
+    #[serde(rename = "Homes")] // The recorded messages are derived from these names.
+    Depots {
+        cap: CapId,
+        #[serde(rename = "homes")]
+        depots: u8,
+    },
     /// The holder will take its next request nowhere else. So a mirror whose sources seem silent
     /// waits for the end of its fetch, and does not send the holder away.
     Insist,

@@ -86,8 +86,9 @@ pub struct Report {
     pub allowance: u8,
     /// Many of its recent reads have needed more than an even part of the window.
     pub is_pressed: bool,
-    /// How many homes the reader says that it has, this one among them. Under 2 if it said nothing.
-    pub homes: u8,
+    /// How many depots the reader says that it has, this one among them. Under 2 if it said nothing.
+    #[serde(rename = "homes")] // The recorded messages are derived from this name.
+    pub depots: u8,
     /// The reader's key, while the peer lacks the capability's terms. If it is not the holder's, the
     /// answer is [`Verdict::NotYours`] and nothing changes; otherwise the answer carries the terms.
     pub reader: Option<Box<DeviceId>>,
@@ -217,7 +218,7 @@ pub enum Verdict {
     NotAppointed,
     /// A debt has stopped the line. Give everything back, and keep asking: the capability lives.
     Stopped,
-    /// Another home of the leaf lacks room. Keep only this much of the window, and keep asking.
+    /// Another depot of the leaf lacks room. Keep only this much of the window, and keep asking.
     Trim(u8),
 }
 

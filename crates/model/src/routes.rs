@@ -15,7 +15,7 @@ use crate::{CapId, DeviceId, Name, Scope};
 /// How many of a path's full copies an answer names. A reader asks more widely when those fail it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Breadth {
-    /// As the next, for a read that waits. The grantor may tell the reader's first home to expect it.
+    /// As the next, for a read that waits. The grantor may tell the reader's first depot to expect it.
     First,
     /// Only a fallback if on-demand mirrors cover the whole capability, and otherwise as usual.
     Brief,
@@ -109,7 +109,7 @@ type PackedMirror<'a> = (Cow<'a, Name>, Cow<'a, Endpoint>, Option<usize>, Role, 
 
 impl Routes {
     /// The on-demand mirror that a holder turns to first for any path, if there is one.
-    pub fn first_home(&self) -> Option<DeviceId> {
+    pub fn first_depot(&self) -> Option<DeviceId> {
         let nearest = self.mirrors.iter().map(Mirror::likely_distance).min()?;
         let near = self.mirrors.iter().filter(|it| !is_further(it.likely_distance(), nearest));
         let on_demand = near.filter(|it| it.role == Role::OnDemand);

@@ -65,10 +65,10 @@ pub struct Growth {
 }
 
 impl Pacer {
-    /// The requests that the leaf may have open at each of its `homes`, however few are served. That
+    /// The requests that the leaf may have open at each of its `depots`, however few are served. That
     /// falls as soon as answers `lag`, since the peer's word must come through the same queue.
-    pub fn least_open(&self, lag: Duration, homes: u8, now: Instant) -> usize {
-        let ample = OPEN_READS / usize::from(homes);
+    pub fn least_open(&self, lag: Duration, depots: u8, now: Instant) -> usize {
+        let ample = OPEN_READS / usize::from(depots);
         if self.cleared_at.is_some_and(|at| now < at + MAX_STALL) {
             return ample;
         }

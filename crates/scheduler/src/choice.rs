@@ -9,7 +9,7 @@ use countdown_model::query::Role;
 use crate::leaf::{Lane, Leaf};
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Pool;
-use crate::progress::{Homes, MAX_HOMES, Read};
+use crate::progress::{Depots, MAX_DEPOTS, Read};
 use crate::read::{Candidate, Manner};
 use crate::speed::MIB;
 use crate::timing::{
@@ -21,7 +21,7 @@ use crate::timing::{
 /// looks bad, and each one tried is another line in the ledger to slow them. So do this many mirrors
 /// with no source, as each one tried begins a fetch.
 const WITNESSES: usize = 3;
-/// How many of the homes a folder prefers. With all of them, mirrors would fetch twice the bytes.
+/// How many of the depots a folder prefers. With all of them, mirrors would fetch twice the bytes.
 const PREFERRED: usize = 2;
 /// Most peers that a read dials or pings at once.
 const MAX_PROBED: usize = 64;
@@ -100,16 +100,16 @@ impl<'a, R, P> Choice<'a, R, P> {
         (self.read.wanted.manner != Manner::Download || nearest <= SITE).then_some(nearest)
     }
 
-    /// The peer that should answer soonest, of those against which nothing is known, and the leaf's homes.
-    pub fn best(&mut self, most_homes: usize) -> Option<(PeerId, Homes)> {
+    /// The peer that should answer soonest, of those against which nothing is known, and the leaf's depots.
+    pub fn best(&mut self, most_depots: usize) -> Option<(PeerId, Depots)> {
         let first = self.first()?;
         if self.silent > 1 && !self.pool.is_up(first.peer) {
-            return Some((self.first_connected().unwrap_or(first.peer), Homes::default()));
+            return Some((self.first_connected().unwrap_or(first.peer), Depots::default()));
         }
-        let mut homes = self.homes(first, most_homes);
-        homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
-        let home = self.soonest_of(&homes)?;
-        Some((self.quicker_than(home, first, &homes).unwrap_or(home), homes))
+        let mut depots = self.depots(first, most_depots);
+        depots.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
+        let depot = self.soonest_of(&depots)?;
+        Some((self.quicker_than(depot, first, &depots).unwrap_or(depot), depots))
     }
 
     /// The least bad of the peers that answer, for a read that has no [`Self::best`].
@@ -223,99 +223,104 @@ impl<'a, R, P> Choice<'a, R, P> {
     }
 
     /// The first few peers like `first`. One in passing trouble keeps its place and its units, as a new
-    /// home starts cold. Otherwise a slow moment of the grantors would move every leaf.
-    fn homes(&mut self, first: &Candidate, most: usize) -> Homes {
+    /// depot starts cold. Otherwise a slow moment of the grantors would move every leaf.
+    fn depots(&mut self, first: &Candidate, most: usize) -> Depots {
         let manner = self.read.wanted.manner;
         let is_download = manner == Manner::Download;
         let count = match manner {
-            Manner::Download => MAX_HOMES,
+            Manner::Download => MAX_DEPOTS,
             Manner::Prompt | Manner::Patient if first.is_whole && self.leaf.is_busy() => most,
             _ => 1,
         };
-        let mut homes = Homes::default();
+        let mut depots = Depots::default();
         for it in self.read.wanted.beside(first).filter(|it| it.role == first.role) {
-            let is_last_place = homes.len() + 1 == count && !homes.contains(&first.peer);
-            if homes.len() == count {
+            let is_last_place = depots.len() + 1 == count && !depots.contains(&first.peer);
+            if depots.len() == count {
                 break;
             } else if it == first || (!is_last_place && (it.is_whole || is_download)) {
                 self.pool.revive(it.peer, false, self.now);
                 let peer = &self.pool[it.peer];
-                // One that is gone still has its part of the window, so a new home would only divide
+                // One that is gone still has its part of the window, so a new depot would only divide
                 // the rest more finely. A download wants another link all the same.
                 let holds_units = !is_download
                     && peer.standing(self.now) >= Standing::Silent
                     && peer.has_served_within(MAX_AVOID, self.now);
                 if it == first || holds_units || !(peer.is_lost(self.now) || self.is_far(it)) {
-                    homes.push(it.peer);
+                    depots.push(it.peer);
                     if matches!(peer.standing(self.now), Standing::Avoided(Fault::Unable, _)) {
                         self.keep_probing(it.peer, RETRY);
                     }
                 }
             }
         }
-        homes
+        depots
     }
 
-    /// The home that will answer soonest, of those that the read's folder prefers. They come in that folder's order.
-    fn soonest_of(&self, homes: &Homes) -> Option<PeerId> {
+    /// The depot that will answer soonest, of those that the read's folder prefers. They come in that folder's order.
+    fn soonest_of(&self, depots: &Depots) -> Option<PeerId> {
         let is_download = self.read.wanted.manner == Manner::Download;
         let is_usable = |peer| self.candidates().any(|it| it.peer == peer && self.is_usable(it));
-        let ready = homes.iter().copied().filter(|it| is_usable(*it));
+        let ready = depots.iter().copied().filter(|it| is_usable(*it));
         let among = |count: usize| {
             let soonest = ready.clone().take(count).enumerate().min_by_key(|&(place, peer)| {
                 let reads = self.lane(peer).map_or(0, Lane::reads) as u32;
-                // A folder does not make a further home fetch for a trifle.
+                // A folder does not make a further depot fetch for a trifle.
                 let handicap = MIN_GAIN / 16 * if is_download { 0 } else { place as u32 };
-                (self.wait_at_home(peer) + self.delay(peer) * reads / 4 + handicap, reads)
+                (self.wait_at_depot(peer) + self.delay(peer) * reads / 4 + handicap, reads)
             });
             soonest.map(|(_, peer)| peer)
         };
         let has_backlog = |peer| self.lane(peer).is_some_and(|it| it.waiting() > 0);
-        // While fetches are slow, a second home would only add to them.
+        // While fetches are slow, a second depot would only add to them.
         let fetches_are_slow = !self.leaf.is_warm() && self.leaf.miss.at(self.now) > TICK;
         match among(if is_download {
-            MAX_HOMES
+            MAX_DEPOTS
         } else if fetches_are_slow {
             1
         } else {
             PREFERRED
         })? {
-            // Far from the grantors, a leaf needs the units of all its homes.
-            home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
-            // No home stands idle while hits wait unsent at another.
-            home if self.leaf.is_warm() && has_backlog(home) => {
+            // Far from the grantors, a leaf needs the units of all its depots.
+            depot if !fetches_are_slow && self.is_dry(depot) => among(MAX_DEPOTS),
+            // No depot stands idle while hits wait unsent at another.
+            depot if self.leaf.is_warm() && has_backlog(depot) => {
                 let is_free = |it: &PeerId| !has_backlog(*it) && self.pool[*it].lag <= PING_AFTER;
-                ready.clone().find(is_free).or(Some(home))
+                ready.clone().find(is_free).or(Some(depot))
             }
-            home => Some(home),
+            depot => Some(depot),
         }
     }
 
-    /// A peer that is so much quicker than `home` that it is worth a refill and a fetch. Reads that
+    /// A peer that is so much quicker than `depot` that it is worth a refill and a fetch. Reads that
     /// only wait their turn are no reason: where all peers are slow, moving would make them slower.
-    fn quicker_than(&mut self, home: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
+    fn quicker_than(
+        &mut self,
+        depot: PeerId,
+        first: &Candidate,
+        depots: &Depots,
+    ) -> Option<PeerId> {
         let (wanted, now) = (&self.read.wanted, self.now);
-        let at_home = self.wait_at_home(home);
-        if at_home <= MIN_GAIN {
+        let at_depot = self.wait_at_depot(depot);
+        if at_depot <= MIN_GAIN {
             return None;
         }
-        let measured = self.wait(home) - self.pool[home].round_trip.unwrap_or_default();
+        let measured = self.wait(depot) - self.pool[depot].round_trip.unwrap_or_default();
         let is_ready = |it: &&PeerId| self.pool[**it].standing(now) == Standing::Ready;
-        let has_a_choice = homes.len() > PREFERRED && homes.iter().filter(is_ready).count() > 1;
+        let has_a_choice = depots.len() > PREFERRED && depots.iter().filter(is_ready).count() > 1;
         let (mut best, mut seen) = (None, [0; 3]);
         for it in wanted.beside(first) {
             let (limit, wait) = match it.role {
-                _ if it.peer == home || !self.is_usable(it) || self.is_spared(it) => continue,
-                _ if homes.contains(&it.peer) => (at_home, self.wait_at_home(it.peer)),
-                // If several homes are slow, others only look quick because they have none of the reads.
+                _ if it.peer == depot || !self.is_usable(it) || self.is_spared(it) => continue,
+                _ if depots.contains(&it.peer) => (at_depot, self.wait_at_depot(it.peer)),
+                // If several depots are slow, others only look quick because they have none of the reads.
                 _ if !wanted.is_long && has_a_choice => continue,
                 Role::Copy => (measured, self.wait(it.peer)),
                 _ if matches!(wanted.manner, Manner::Fetch(_)) => continue,
                 Role::OnDemand => (measured, self.wait(it.peer)),
                 // It may be a laptop, so it is never used merely to shorten a queue.
                 Role::Publisher => {
-                    let delay = self.delay(home) * u32::from(!wanted.is_long);
-                    let alone = delay + self.transfer(home, wanted.bytes.into());
+                    let delay = self.delay(depot) * u32::from(!wanted.is_long);
+                    let alone = delay + self.transfer(depot, wanted.bytes.into());
                     (alone.saturating_sub(SLOW_MIB), self.wait(it.peer))
                 }
             };
@@ -328,13 +333,13 @@ impl<'a, R, P> Choice<'a, R, P> {
             let is_untimed = wanted.is_long && peer.pace.per_mib().is_none();
             let is_known = match is_untimed {
                 true => {
-                    self.bytes_at(home) > 0 && self.lane(it.peer).is_none_or(|it| it.reads() == 0)
+                    self.bytes_at(depot) > 0 && self.lane(it.peer).is_none_or(|it| it.reads() == 0)
                 }
                 false => wanted.is_long || peer.delay.is_fresh(now),
             };
             let cost = price + 2 * if is_untimed { self.delay(it.peer) } else { wait };
             // The first that will do, as each further peer costs units and fetches.
-            let rank = (!homes.contains(&it.peer), wanted.is_long.then_some(price));
+            let rank = (!depots.contains(&it.peer), wanted.is_long.then_some(price));
             if is_known && cost < limit && best.is_none_or(|(least, _)| rank < least) {
                 best = Some((rank, it.peer));
             }
@@ -342,11 +347,11 @@ impl<'a, R, P> Choice<'a, R, P> {
                 self.keep_probing(it.peer, SAMPLE_INTERVAL);
             }
         }
-        // A ping shows when the home has recovered, and no read has to.
-        best.inspect(|_| self.keep_probing(home, RETRY)).map(|(_, peer)| peer)
+        // A ping shows when the depot has recovered, and no read has to.
+        best.inspect(|_| self.keep_probing(depot, RETRY)).map(|(_, peer)| peer)
     }
 
-    /// What a read risks by leaving its folder's homes for `other`.
+    /// What a read risks by leaving its folder's depots for `other`.
     fn price(&self, other: &Candidate) -> Duration {
         let lacks_units = self.lane(other.peer).is_none_or(|it| it.units == 0);
         let refill = self.leaf.refill.at(self.now) * u32::from(lacks_units);
@@ -354,8 +359,8 @@ impl<'a, R, P> Choice<'a, R, P> {
         MIN_GAIN + refill + miss * u32::from(other.role == Role::OnDemand)
     }
 
-    /// [`Self::wait`], with what only matters among homes: a lack of units, and a silence that has just begun.
-    fn wait_at_home(&self, peer: PeerId) -> Duration {
+    /// [`Self::wait`], with what only matters among depots: a lack of units, and a silence that has just begun.
+    fn wait_at_depot(&self, peer: PeerId) -> Duration {
         let quiet = self.pool.quiet(peer, self.now).0.saturating_sub(self.delay(peer));
         self.wait(peer) + quiet + self.leaf.refill.at(self.now) * u32::from(self.is_dry(peer))
     }

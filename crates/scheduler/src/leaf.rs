@@ -11,7 +11,7 @@ use crate::read::{ReadId, Wanted, is_passing};
 use crate::speed::Wait;
 use crate::timing::{MAX_QUEUED, MAX_STALL, RETRY};
 
-/// A leaf is busy, and worth several homes, once it makes this many reads in a second.
+/// A leaf is busy, and worth several depots, once it makes this many reads in a second.
 const BUSY_READS: u32 = 24;
 /// A leaf that comes back to a peer within this many reads is using several peers at once. That peer
 /// is then kept for twice as many, or each read would wait for a refill.
@@ -40,7 +40,7 @@ pub struct Leaf {
     pub stranded: BTreeSet<ReadId>,
     /// Its reads in the second that began then, and whether the one before was busy.
     recent: Option<(Instant, u32, bool)>,
-    /// How many requests it has sent to its homes, and aside from them.
+    /// How many requests it has sent to its depots, and aside from them.
     sent: [u64; 2],
 }
 
@@ -56,8 +56,8 @@ pub struct Lane {
     pub backlog_bytes: u64,
     /// What the peer's last reply said that the leaf has left there.
     pub units: usize,
-    /// The number of homes that the peer has been told.
-    pub told_homes: u8,
+    /// The number of depots that the peer has been told.
+    pub told_depots: u8,
     /// Why the peer cannot serve the leaf just now, and when it said so.
     pub refusal: Option<(Instant, Refusal)>,
     /// When the peer last said that some file has no source, and when it was last asked for such a file.
@@ -83,7 +83,7 @@ impl Leaf {
     pub fn lane_mut(&mut self, peer: PeerId) -> &mut Lane {
         match self.lanes.iter().position(|it| it.peer == peer) {
             Some(at) => &mut self.lanes[at],
-            None => self.lanes.push_mut(Lane { peer, told_homes: 1, ..Lane::default() }),
+            None => self.lanes.push_mut(Lane { peer, told_depots: 1, ..Lane::default() }),
         }
     }
 
@@ -100,8 +100,8 @@ impl Leaf {
     /// Forgets what is of no more use. Returns whether anything is left.
     pub fn tidy(&mut self, now: Instant) -> bool {
         let is_recent = |it: &Lane| it.sent_at.is_some_and(|at| now < at + MAX_QUEUED);
-        let is_at_home = self.lanes.iter().any(|it| it.is_visited);
-        let may_move_in = |it: &Lane| is_at_home && (it.was_left || it.preparing_since.is_some());
+        let is_at_depot = self.lanes.iter().any(|it| it.is_visited);
+        let may_move_in = |it: &Lane| is_at_depot && (it.was_left || it.preparing_since.is_some());
         self.lanes.retain(|it| it.is_visited || it.reads() > 0 || is_recent(it) || may_move_in(it));
         if self.lanes.iter().all(|it| it.waiting() == 0) {
             self.growth.on_cleared();
@@ -132,14 +132,14 @@ impl Leaf {
     }
 
     /// Records a request to `peer`, and gives the peers that the leaf has thereby left. A request
-    /// that goes aside from the `homes` leaves only the last peer that was used so.
-    pub fn visit(&mut self, peer: PeerId, homes: &[PeerId]) -> Vec<PeerId> {
-        let kind = usize::from(!homes.contains(&peer));
+    /// that goes aside from the `depots` leaves only the last peer that was used so.
+    pub fn visit(&mut self, peer: PeerId, depots: &[PeerId]) -> Vec<PeerId> {
+        let kind = usize::from(!depots.contains(&peer));
         self.sent[kind] += 1;
         self.lane_mut(peer).is_visited = true;
         let (number, mut left) = (self.sent[kind], Vec::new());
         for lane in &mut self.lanes {
-            if lane.peer == peer || (kind == 0 && homes.contains(&lane.peer)) {
+            if lane.peer == peer || (kind == 0 && depots.contains(&lane.peer)) {
                 let (last, kept) = lane.uses[kind].unwrap_or((number, number));
                 let is_interleaved = (2..=INTERLEAVED_READS).contains(&(number - last));
                 let more = if is_interleaved { 2 * INTERLEAVED_READS } else { 0 };
@@ -186,7 +186,7 @@ impl Lane {
     }
 
     pub fn release(&mut self) {
-        (self.is_visited, self.units, self.told_homes) = (false, 0, 1);
+        (self.is_visited, self.units, self.told_depots) = (false, 0, 1);
     }
 }
 

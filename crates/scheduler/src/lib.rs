@@ -2,8 +2,8 @@
 //! clock: events and the time go in, and dials, frames and news for the reads come out.
 //! `countdown-client` holds the sockets, verifies replies, and judges what a refusal means.
 //!
-//! 1. A leaf keeps to its *homes*, the first peers in its own order that serve. Each read goes to the
-//!    home that will answer soonest, and to another peer only if that is measurably quicker.
+//! 1. A leaf keeps to its *depots*, the first peers in its own order that serve. Each read goes to the
+//!    depot that will answer soonest, and to another peer only if that is measurably quicker.
 //! 2. A leaf has as many requests open at a peer as that serves promptly, and in a crowd keeps to its
 //!    share. The rest wait unsent, so they can move for free. A backlog that keeps growing is served
 //!    newest first. Only once it holds seconds of work are its oldest reads refused.

@@ -175,7 +175,7 @@ impl Peer {
         matches!(self.standing(now), Standing::Down | Standing::Avoided(Fault::Broken, _))
     }
 
-    /// Whether its trouble is so grave, or has lasted so long, that it stops being a home.
+    /// Whether its trouble is so grave, or has lasted so long, that it stops being a depot.
     pub fn is_lost(&self, now: Instant) -> bool {
         match self.standing(now) {
             Standing::Ready => false,
@@ -185,7 +185,7 @@ impl Peer {
         }
     }
 
-    /// Rendezvous hashing: a folder prefers the homes with the highest. It leaves the reader out, so
+    /// Rendezvous hashing: a folder prefers the depots with the highest. It leaves the reader out, so
     /// that jobs with a shot in common fetch it to the same mirrors.
     pub fn weight(&self, folder: u64) -> u64 {
         let device = self.device.0.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));

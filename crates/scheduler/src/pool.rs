@@ -370,7 +370,7 @@ impl<R> Pool<R> {
         }
         let peer = &mut self[id.peer];
         if connection.purpose == Purpose::Main && std::mem::take(&mut peer.is_leaving) {
-            // It has given its units back, so it keeps no place among a leaf's homes.
+            // It has given its units back, so it keeps no place among a leaf's depots.
             (peer.failed_at, peer.progress_at) = (Some(now), None);
         }
         self.has_news = true;

@@ -10,7 +10,7 @@ use crate::read::{Manner, Wanted};
 use crate::timing::{LAST_CHANCE, MAX_STALL, OVERDUE};
 
 /// More peers would split a leaf's window too finely.
-pub const MAX_HOMES: usize = 4;
+pub const MAX_DEPOTS: usize = 4;
 
 pub struct Read<R> {
     pub wanted: Wanted,
@@ -21,8 +21,8 @@ pub struct Read<R> {
     /// Its deadline without the [`LAST_CHANCE`].
     plain_deadline: Instant,
     pub place: Place,
-    /// The leaf's homes when the read was placed. Empty if the read goes aside for a reason of its own.
-    pub homes: Homes,
+    /// The leaf's depots when the read was placed. Empty if the read goes aside for a reason of its own.
+    pub depots: Depots,
     /// Its other unanswered requests. A reply that was already paid for is still welcome.
     pub earlier: Vec<Attempt>,
     /// The peers that have failed it, and when each may be asked again, if ever.
@@ -65,7 +65,7 @@ pub struct Attempt {
 
 /// A list of peers that needs no allocation.
 #[derive(Clone, Copy, Default)]
-pub struct Homes([PeerId; MAX_HOMES], usize);
+pub struct Depots([PeerId; MAX_DEPOTS], usize);
 
 impl<R> Read<R> {
     pub fn new(wanted: Wanted, payload: R, now: Instant) -> Self {
@@ -76,7 +76,7 @@ impl<R> Read<R> {
             payload,
             since: now,
             place: Place::Judged,
-            homes: Homes::default(),
+            depots: Depots::default(),
             earlier: Vec::new(),
             failed: Vec::new(),
             spares_until: None,
@@ -170,14 +170,14 @@ impl<R> Read<R> {
     }
 }
 
-impl Homes {
+impl Depots {
     pub fn push(&mut self, peer: PeerId) {
         self.0[self.1] = peer;
         self.1 += 1;
     }
 }
 
-impl Deref for Homes {
+impl Deref for Depots {
     type Target = [PeerId];
 
     fn deref(&self) -> &[PeerId] {
@@ -185,7 +185,7 @@ impl Deref for Homes {
     }
 }
 
-impl DerefMut for Homes {
+impl DerefMut for Depots {
     fn deref_mut(&mut self) -> &mut [PeerId] {
         &mut self.0[..self.1]
     }

@@ -10,7 +10,7 @@ pub use countdown_model::{CROWDED, MIN_SILENCE};
 pub const PING_AFTER: Duration = Duration::from_millis(20);
 /// The longest silence that false alarms earn a peer, so that a read still reaches another within 200 ms.
 pub const MAX_PATIENCE: Duration = MIN_SILENCE.saturating_mul(2);
-/// A read leaves its folder's homes only to gain this much, as each further peer splits the window.
+/// A read leaves its folder's depots only to gain this much, as each further peer splits the window.
 pub const MIN_GAIN: Duration = Duration::from_millis(15);
 /// How often all reads are reviewed.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -38,7 +38,7 @@ pub const MAX_BACKLOG: Duration = MAX_QUEUED.saturating_mul(2);
 pub const MAX_QUEUED: Duration = Duration::from_secs(2);
 /// How long a peer that failed a read comes after its mirrors, the first time.
 pub const MIN_AVOID: Duration = Duration::from_secs(2);
-/// The same, for a peer that keeps failing or has sent bad bytes. A home that is gone is replaced after as long.
+/// The same, for a peer that keeps failing or has sent bad bytes. A depot that is gone is replaced after as long.
 pub const MAX_AVOID: Duration = Duration::from_secs(30);
 /// An unused connection is closed after this long.
 pub const IDLE: Duration = Duration::from_secs(60);

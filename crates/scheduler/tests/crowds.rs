@@ -274,7 +274,7 @@ fn the_leaves_of_one_process_are_a_crowd_too() {
     farm.offer(2_000, PEAK * 7 / 10);
     farm.offer(4_500, PEAK * 2);
     let served = farm.in_time(|it| (3_000..6_000).contains(&it.began_ms)).0;
-    // They all have the same homes, which are half of the peers.
+    // They all have the same depots, which are half of the peers.
     assert!(served >= 3 * PEAK / 2 * 85 / 100, "{served}");
 }
 

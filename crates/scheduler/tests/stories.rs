@@ -72,8 +72,8 @@ struct Reader {
 }
 
 impl Reader {
-    fn new(homes: usize, role: Role, service_ms: &[u64]) -> Self {
-        let mut scheduler = Scheduler::new(99, homes);
+    fn new(depots: usize, role: Role, service_ms: &[u64]) -> Self {
+        let mut scheduler = Scheduler::new(99, depots);
         let candidates = (0..service_ms.len() as u8).map(|it| Candidate {
             peer: scheduler.add_peer(DeviceId([it; 32])),
             role,
@@ -268,7 +268,7 @@ impl Reader {
 }
 
 #[test]
-fn a_light_leaf_has_one_home_and_a_busy_one_tells_three() {
+fn a_light_leaf_has_one_depot_and_a_busy_one_tells_three() {
     let mut reader = Reader::new(3, Role::OnDemand, &[1; 5]);
     reader.offer(3_000, 100);
     assert_eq!(reader.requests(), [30, 0, 0, 0, 0]);
@@ -278,22 +278,22 @@ fn a_light_leaf_has_one_home_and_a_busy_one_tells_three() {
         assert_eq!(peer.requests > 300, place < 3, "{:?}", reader.requests());
         assert_eq!(
             peer.hints,
-            Vec::from_iter((place < 3).then_some(ToPeer::Homes { cap: LEAF, homes: 3 }))
+            Vec::from_iter((place < 3).then_some(ToPeer::Depots { cap: LEAF, depots: 3 }))
         );
     }
 }
 
 #[test]
-fn a_folder_uses_two_homes_or_one_if_fetches_are_slow_or_three_if_units_are_short() {
-    for (service_ms, is_dry, homes) in [(2, false, 2), (60, false, 1), (2, true, 3)] {
+fn a_folder_uses_two_depots_or_one_if_fetches_are_slow_or_three_if_units_are_short() {
+    for (service_ms, is_dry, depots) in [(2, false, 2), (60, false, 1), (2, true, 3)] {
         let mut reader = Reader::new(3, Role::OnDemand, &[service_ms; 3]);
-        reader.peers.iter_mut().for_each(|it| (it.is_dry, it.fetches) = (is_dry, homes == 1));
+        reader.peers.iter_mut().for_each(|it| (it.is_dry, it.fetches) = (is_dry, depots == 1));
         reader.offer(2_000, 20);
         reader.settle();
         let before = reader.requests();
         reader.work_through(30, 12, Manner::Prompt, 1_000);
         let used = before.into_iter().zip(reader.requests()).filter(|(old, new)| old != new);
-        assert_eq!(used.count(), homes);
+        assert_eq!(used.count(), depots);
     }
 }
 
@@ -312,7 +312,7 @@ fn a_copy_that_is_known_to_be_relayed_serves_only_while_the_direct_one_is_silent
 }
 
 #[test]
-fn a_frozen_home_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
+fn a_frozen_depot_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
     for frozen in 0..3 {
         let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
         reader.offer(1_000, 1);
@@ -381,7 +381,7 @@ fn earlier_stalls_keep_only_a_starved_reader_at_a_frozen_peer_for_long() {
 }
 
 #[test]
-fn a_home_that_lacks_the_grantors_for_a_moment_keeps_its_units_and_is_soon_read_again() {
+fn a_depot_that_lacks_the_grantors_for_a_moment_keeps_its_units_and_is_soon_read_again() {
     let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
     reader.offer(1_000, 1);
     reader.peers[1].is_cut_off = true;
@@ -395,7 +395,7 @@ fn a_home_that_lacks_the_grantors_for_a_moment_keeps_its_units_and_is_soon_read_
 }
 
 #[test]
-fn a_home_that_is_gone_is_replaced_only_after_half_a_minute() {
+fn a_depot_that_is_gone_is_replaced_only_after_half_a_minute() {
     let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
     reader.offer(1_000, 5);
     reader.peers[0].is_frozen = true;
@@ -407,14 +407,14 @@ fn a_home_that_is_gone_is_replaced_only_after_half_a_minute() {
 }
 
 #[test]
-fn a_first_home_hears_of_the_others_before_they_are_read() {
+fn a_first_depot_hears_of_the_others_before_they_are_read() {
     for folder in 0..20 {
         let mut reader = Reader::new(3, Role::OnDemand, &[1; 3]);
         for _ in 0..30 {
             reader.read(Manner::Prompt, 1_000, folder);
             reader.settle();
         }
-        assert_eq!(reader.peers[0].hints, [ToPeer::Homes { cap: LEAF, homes: 3 }]);
+        assert_eq!(reader.peers[0].hints, [ToPeer::Depots { cap: LEAF, depots: 3 }]);
     }
 }
 
@@ -436,14 +436,14 @@ fn a_file_with_no_source_holds_up_no_other_and_finds_a_full_copy_if_there_is_one
 }
 
 #[test]
-fn a_leaf_whose_three_homes_are_overloaded_brings_no_further_mirror_into_it() {
+fn a_leaf_whose_three_depots_are_overloaded_brings_no_further_mirror_into_it() {
     let mut reader = Reader::new(3, Role::OnDemand, &[5; 6]);
     reader.offer(4_000, 1);
     assert_eq!(reader.requests()[3..], [0; 3]);
 }
 
 #[test]
-fn a_job_that_needs_two_mirrors_gets_them_even_with_one_home() {
+fn a_job_that_needs_two_mirrors_gets_them_even_with_one_depot() {
     let mut reader = Reader::new(1, Role::OnDemand, &[3; 6]);
     reader.offer(10_000, 2);
     reader.settle();
@@ -575,7 +575,7 @@ fn a_backlog_that_had_got_on_earns_no_last_chance_once_every_peer_turns_it_away(
 }
 
 #[test]
-fn a_rare_slow_fetch_does_not_keep_a_stream_of_hits_to_one_home() {
+fn a_rare_slow_fetch_does_not_keep_a_stream_of_hits_to_one_depot() {
     let mut reader = Reader::new(3, Role::OnDemand, &[65; 3]);
     reader.peers[0].fetches = true;
     reader.work_through(1, 1, Manner::Prompt, 1_000);
@@ -881,7 +881,7 @@ fn a_leaf_knows_whether_its_window_or_its_peer_holds_it_back() {
 #[test]
 fn a_leaf_leaves_a_stopping_peer_and_returns_only_once_the_next_has_prepared() {
     let mut reader = Reader::new(3, Role::Copy, &[1; 2]);
-    let prepare = vec![ToPeer::Homes { cap: LEAF, homes: 2 }, ToPeer::Prepare { cap: LEAF }];
+    let prepare = vec![ToPeer::Depots { cap: LEAF, depots: 2 }, ToPeer::Prepare { cap: LEAF }];
     reader.offer(500, 100);
     let stopping = reader.peers[0].connections[0];
     reader.scheduler.on_leaving(stopping, reader.now());

@@ -113,7 +113,7 @@ async fn hoard(holders: Arc<Holders>) {
     }
 }
 
-/// Keeps to its homes, and so earns reserves there. Its capability is then revoked while those peers
+/// Keeps to its depots, and so earns reserves there. Its capability is then revoked while those peers
 /// can still check, but may not hear the leader.
 async fn stay(holders: Arc<Holders>) {
     let (dice, mut reads) = (&holders.dice, JoinSet::new());
@@ -122,62 +122,62 @@ async fn stay(holders: Arc<Holders>) {
         let holder = dice.below(holders.clients.len());
         let Ok(cap) = holders.grant(holder, dice.pick(&STEADY_COUNTS)).await else { continue };
         let peers = &holders.cast.peers;
-        let homes = peers.iter().copied().cycle().skip(dice.below(peers.len()));
-        let homes = Vec::from_iter(homes.take(dice.pick(&[1, 1, 3]).min(peers.len())));
-        let _connections = timeout(AFTERMATH, name_homes(&holders, cap, &homes)).await;
+        let depots = peers.iter().copied().cycle().skip(dice.below(peers.len()));
+        let depots = Vec::from_iter(depots.take(dice.pick(&[1, 1, 3]).min(peers.len())));
+        let _connections = timeout(AFTERMATH, name_depots(&holders, cap, &depots)).await;
         let fate = async {
             sleep(AFTERMATH + dice.wait(1_500)).await;
             if !dice.one_in(6) {
-                revoke_unheard(&holders, cap, &homes).await;
+                revoke_unheard(&holders, cap, &depots).await;
             }
         };
         tokio::select! {
             biased;
             () = fate => {}
-            () = read_at_homes(&holders, cap, &homes, &mut reads) => {}
+            () = read_at_depots(&holders, cap, &depots, &mut reads) => {}
         }
     }
     reads.join_all().await;
 }
 
 /// That holds for as long as the connections are kept.
-async fn name_homes(holders: &Holders, cap: CapId, homes: &[HostId]) -> io::Result<Vec<RawPeer>> {
+async fn name_depots(holders: &Holders, cap: CapId, depots: &[HostId]) -> io::Result<Vec<RawPeer>> {
     let network = holders.client_of(cap).group().network();
-    let name = |home: HostId| async move {
-        let mut peer = RawPeer::dial(&**network, &holders.net.endpoint(home)).await?;
-        peer.0.writer.send(&ToPeer::Homes { cap, homes: homes.len() as u8 }).await?;
+    let name = |depot: HostId| async move {
+        let mut peer = RawPeer::dial(&**network, &holders.net.endpoint(depot)).await?;
+        peer.0.writer.send(&ToPeer::Depots { cap, depots: depots.len() as u8 }).await?;
         Ok(peer)
     };
-    try_join_all(homes.iter().copied().map(name)).await
+    try_join_all(depots.iter().copied().map(name)).await
 }
 
-async fn read_at_homes(
+async fn read_at_depots(
     holders: &Arc<Holders>,
     cap: CapId,
-    homes: &[HostId],
+    depots: &[HostId],
     reads: &mut JoinSet<()>,
 ) {
     let dice = &holders.dice;
     loop {
         while reads.try_join_next().is_some() {}
-        let home = holders.net.endpoint(homes[dice.scale(homes.len() as u64) as usize - 1]);
+        let depot = holders.net.endpoint(depots[dice.scale(depots.len() as u64) as usize - 1]);
         for _ in 0..(dice.scale(8) as usize).min(STEADY_IN_FLIGHT - reads.len()) {
-            let (holders, home) = (holders.clone(), home.clone());
-            reads.spawn(async move { drop(holders.read(cap, Some(&home)).await) });
+            let (holders, depot) = (holders.clone(), depot.clone());
+            reads.spawn(async move { drop(holders.read(cap, Some(&depot)).await) });
         }
         sleep(Duration::from_millis(1) + dice.wait(8)).await;
     }
 }
 
-/// The homes may not hear the leader meanwhile, and one other grantor may not either. That one then
+/// The depots may not hear the leader meanwhile, and one other grantor may not either. That one then
 /// learns of the revocation only from its rounds.
-async fn revoke_unheard(holders: &Holders, cap: CapId, homes: &[HostId]) {
+async fn revoke_unheard(holders: &Holders, cap: CapId, depots: &[HostId]) {
     let Holders { cast, admin, net, dice, .. } = holders;
     let members = admin.group().roster().members;
     let members = cast.grantors.iter().copied().filter(|it| members.contains(&net.endpoint(*it)));
     let leader = holders.checker.lock().leader;
     let laggard = dice.pick_from(members.filter(|it| *it != leader)).filter(|_| dice.one_in(2));
-    let deaf = homes.iter().copied().filter(|_| !dice.one_in(4)).chain(laggard);
+    let deaf = depots.iter().copied().filter(|_| !dice.one_in(4)).chain(laggard);
     let cuts = Vec::from_iter(deaf.map(|host| Trouble::Cut(leader, host)));
     cuts.iter().for_each(|cut| net.begin(*cut));
     let heal = async {

@@ -36,8 +36,8 @@ struct History {
     dice: Xoshiro256PlusPlus,
     /// One step in this many leaves its messages on the network, and two may be rare events.
     calm: usize,
-    /// The reader names its homes, where it would otherwise hop.
-    has_homes: bool,
+    /// The reader names its depots, where it would otherwise hop.
+    has_depots: bool,
     favourite: usize,
     /// Where each leaf is read now.
     at: Vec<usize>,
@@ -126,7 +126,7 @@ impl History {
         let (mut cluster, calm) = (Cluster::new(count, pooled), dice.random_range(1..9));
         cluster.lagging = leaders_fall;
         let cluster = if has_reserves { cluster.with_reserves() } else { cluster };
-        Self { cluster, dice, calm, has_homes: has_reserves, favourite: 0, at: vec![0; 3] }
+        Self { cluster, dice, calm, has_depots: has_reserves, favourite: 0, at: vec![0; 3] }
     }
 
     fn step(&mut self) {
@@ -182,8 +182,8 @@ impl History {
             55..57 => grantor.elect(),
             57..62 => runs[run].budget.resynchronise(*now, None),
             62..66 => runs[run].budget.release(*now, leaves[self.favourite].leaf),
-            66..89 if self.has_homes => {
-                runs[run].budget.set_homes(*now, leaves[self.favourite].leaf, PEERS as u8);
+            66..89 if self.has_depots => {
+                runs[run].budget.set_depots(*now, leaves[self.favourite].leaf, PEERS as u8);
             }
             66..90 => leaves.iter().for_each(|known| grantor.hop(known.leaf)),
             _ => {}

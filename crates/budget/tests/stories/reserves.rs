@@ -20,7 +20,7 @@ fn steady(count: u64) -> World {
     world
 }
 
-/// Reads at three homes, which get a half, a third and a sixth.
+/// Reads at three depots, which get a half, a third and a sixth.
 fn read_unevenly(world: &mut World, seconds: usize) {
     for burst in 0..200 * seconds {
         (0..4).for_each(|_| world.read([0, 1, 0, 2, 0, 1][burst % 6]));
@@ -86,18 +86,18 @@ fn without_a_majority_a_reserve_is_worth_one_allowance() {
 #[test]
 fn a_reader_whose_checks_fail_is_served_through_the_log_until_they_work_again() {
     for fault in [(true, 0), (false, u64::MAX)] {
-        for (homes, burst, gap) in [(1, 1, 10), (1, 4, 5), (1, 100, 250), (3, 4, 5)] {
-            let case = format!("{fault:?}, {homes} homes, {burst} reads every {gap} ms");
+        for (depots, burst, gap) in [(1, 1, 10), (1, 4, 5), (1, 100, 250), (3, 4, 5)] {
+            let case = format!("{fault:?}, {depots} depots, {burst} reads every {gap} ms");
             let mut world = World::with_reserves(3, COUNT, 2 * MS);
             world.commit_time = Some(5 * MS);
             let reports_in_three_seconds = |world: &mut World, fault| {
                 let before = world.peers[0].budget.stats().reports;
-                for peer in &mut world.peers[..homes] {
+                for peer in &mut world.peers[..depots] {
                     (peer.is_declined, peer.checks_to_lose) = fault;
-                    peer.budget.set_homes(world.now, world.leaf, homes as u8);
+                    peer.budget.set_depots(world.now, world.leaf, depots as u8);
                 }
                 for turn in 0..3_000 / gap {
-                    (0..burst).for_each(|_| world.read(turn as usize % homes));
+                    (0..burst).for_each(|_| world.read(turn as usize % depots));
                     world.pass(gap * MS);
                 }
                 world.peers[0].budget.stats().reports - before
@@ -266,9 +266,9 @@ fn a_delegation_gets_the_units_of_a_reserve() {
 }
 
 #[test]
-fn three_homes_that_are_used_unevenly_share_a_window_and_seldom_wait() {
+fn three_depots_that_are_used_unevenly_share_a_window_and_seldom_wait() {
     let mut world = steady(COUNT);
-    (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
+    (0..3).for_each(|depot| world.peers[depot].budget.set_depots(world.now, world.leaf, 3));
     read_unevenly(&mut world, 10);
     assert_eq!(world.served(), 10_400);
     assert!(waited_since(&world, 2_400) <= 8_000 / 50, "{}", waited_since(&world, 2_400));
@@ -276,15 +276,15 @@ fn three_homes_that_are_used_unevenly_share_a_window_and_seldom_wait() {
 }
 
 #[test]
-fn homes_have_the_last_units_of_the_window_only_while_their_reads_need_them() {
+fn depots_have_the_last_units_of_the_window_only_while_their_reads_need_them() {
     let mut world = World::with_reserves(3, COUNT, 20 * MS);
-    (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
+    (0..3).for_each(|depot| world.peers[depot].budget.set_depots(world.now, world.leaf, 3));
     for (burst, part) in [(4, 20), (1, 16)] {
-        for home in (0..3).cycle().take(1_500) {
-            (0..burst).for_each(|_| world.read(home));
+        for depot in (0..3).cycle().take(1_500) {
+            (0..burst).for_each(|_| world.read(depot));
             world.pass(7 * MS / 2);
         }
-        assert_eq!([0, 1, 2].map(|home| world.peers[home].budget.in_windows()), [part; 3]);
+        assert_eq!([0, 1, 2].map(|depot| world.peers[depot].budget.in_windows()), [part; 3]);
     }
     assert_eq!((world.served(), waited_since(&world, 6_500)), (7_500, 0));
     let cap = world.leaf.cap;
@@ -292,9 +292,9 @@ fn homes_have_the_last_units_of_the_window_only_while_their_reads_need_them() {
 }
 
 #[test]
-fn a_sole_home_makes_room_for_new_ones_unasked_and_keeps_its_reserve() {
+fn a_sole_depot_makes_room_for_new_ones_unasked_and_keeps_its_reserve() {
     let mut world = steady(COUNT);
-    world.peers[0].budget.set_homes(world.now, world.leaf, 3);
+    world.peers[0].budget.set_depots(world.now, world.leaf, 3);
     world.pass(5 * MS);
     assert!(world.peers[0].budget.holding() > 200);
     let cap = world.leaf.cap;
@@ -321,13 +321,13 @@ fn a_top_up_that_is_taken_back_takes_its_reserve_along_and_the_rest_is_read() {
 }
 
 #[test]
-fn homes_get_their_reserves_back_after_a_recall_though_the_log_is_slow() {
+fn depots_get_their_reserves_back_after_a_recall_though_the_log_is_slow() {
     for commit in [20, 60, 170, 250] {
         for strays in [30, 100] {
             let mut world = World::with_reserves(4, COUNT, 4 * MS);
             world.commit_time = Some(commit * MS);
             world.stream(0, RATE, 1_600);
-            (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
+            (0..3).for_each(|depot| world.peers[depot].budget.set_depots(world.now, world.leaf, 3));
             read_unevenly(&mut world, 4);
             (0..strays).for_each(|_| world.read(3));
             read_unevenly(&mut world, 6);

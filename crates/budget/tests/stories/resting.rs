@@ -112,20 +112,20 @@ fn a_new_job_with_a_tight_count_waits_for_no_commit() {
 }
 
 #[test]
-fn reads_beside_the_home_wait_for_one_refill_and_leave_it_its_units() {
+fn reads_beside_the_depot_wait_for_one_refill_and_leave_it_its_units() {
     let mut world = nearby(4, COUNT);
     world.commit_time = Some(6 * MS);
     bursts(&mut world, 0, 5 * MS, 20);
-    let waited_at_home = world.peers[0].budget.stats().waited;
+    let waited_at_depot = world.peers[0].budget.stats().waited;
     let advances = world.peers[0].budget.stats().advances;
     world.results.clear();
     for turn in 0..300 {
-        // Now and then there are more than the home leaves units for.
+        // Now and then there are more than the depot leaves units for.
         (0..if turn % 50 == 0 { 20 } else { 3 }).for_each(|_| world.read(1 + turn % 3));
         bursts(&mut world, 0, 10 * MS, 2);
     }
     world.pass(100 * MS);
-    assert_eq!(world.peers[0].budget.stats().waited, waited_at_home);
+    assert_eq!(world.peers[0].budget.stats().waited, waited_at_depot);
     assert!(world.results.iter().all(|result| result.as_ref().is_ok_and(|it| *it < 20 * MS)));
     assert_eq!(world.peers.iter().map(|it| it.budget.stats().advances).sum::<u64>(), advances);
     assert_eq!((world.units().outstanding, world.credit()), (world.peers[0].budget.holding(), 0));

@@ -2,11 +2,11 @@
 //! clock wherever no disk is involved, so the bounds on it do not depend on the machine.
 
 mod blocks;
+mod depots;
 mod device_cache;
 mod downloads;
 mod failover;
 mod fetching;
-mod homes;
 mod listings;
 mod mixed;
 mod opening;

@@ -25,7 +25,7 @@ async fn a_read_costs_one_unit_for_each_mib_begun_and_nothing_past_the_end() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_reads_at_the_default_homes_share_one_route_query_and_are_paid_once() {
+async fn concurrent_reads_at_the_default_depots_share_one_route_query_and_are_paid_once() {
     let world = World::new(5, &[("f", 9_000)]);
     let (capability, file, all) = (world.capability(), path("f"), contents(9_000));
     let reads = try_join_all((0..3_000).map(|at| capability.read(&file, at, 9))).await.unwrap();
@@ -39,7 +39,7 @@ async fn concurrent_reads_at_the_default_homes_share_one_route_query_and_are_pai
 #[tokio::test(start_paused = true)]
 async fn concurrent_reads_share_one_route_query_and_one_connection_to_one_peer() {
     let world = World::new(5, &[("f", 9_000)]);
-    let (capability, file) = (crate::homes::with_one_home(&world), path("f"));
+    let (capability, file) = (crate::depots::with_one_depot(&world), path("f"));
     let reads = try_join_all((0..3_000).map(|at| capability.read(&file, at, 9))).await.unwrap();
     assert_eq!(reads[2_999], contents(9_000)[2_999..3_008]);
     assert_eq!(world.state().route_queries, 1);

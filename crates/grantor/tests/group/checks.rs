@@ -96,7 +96,7 @@ async fn take_reserve(mut asker: Asker, mut connection: Connection) {
     while asker.granted <= limits::WINDOW {
         if asks {
             let plain = asker.batch(1);
-            let report = Report { want: 48, recent: 800, homes: 1, ..plain.reports[0].clone() };
+            let report = Report { want: 48, recent: 800, depots: 1, ..plain.reports[0].clone() };
             let batch = Batch { checks: true, reports: vec![report], ..plain };
             connection.writer.send(&ToGrantor::Refill(batch)).await.unwrap();
         }

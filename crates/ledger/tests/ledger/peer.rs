@@ -18,7 +18,7 @@ pub struct Peer {
     pub advances: Vec<(Epoch, Advance)>,
     /// What its reports say of its reads in the last second. With any, it makes checks.
     pub recent: u16,
-    pub homes: u8,
+    pub depots: u8,
     pub is_pressed: bool,
     limits: BTreeMap<CapId, Limit>,
     serial: u64,
@@ -34,7 +34,7 @@ const LINE: LineId = 1;
 
 impl Peer {
     pub fn new(name: &'static str, run: RunId) -> Self {
-        let (epoch, sequence, serial, lines, advances, recent, homes, limits) = Default::default();
+        let (epoch, sequence, serial, lines, advances, recent, depots, limits) = Default::default();
         Self {
             name,
             run,
@@ -44,7 +44,7 @@ impl Peer {
             lines,
             advances,
             recent,
-            homes,
+            depots,
             is_pressed: false,
             limits,
         }
@@ -98,7 +98,7 @@ impl Peer {
             recent: self.recent,
             allowance: self.limits.get(&cap).map_or(0, |it| it.allowance.min(WINDOW) as u8),
             is_pressed: self.is_pressed,
-            homes: self.homes,
+            depots: self.depots,
             reader: None,
         }
     }

@@ -48,7 +48,7 @@ fn a_second_peer_stocks_three_quarters_of_the_rest_and_its_waiting_reads_get_all
     assert_eq!(world.refill("p1", greedy(cap)), (1, Open));
     assert_eq!(world.refill("p1", report(cap, 1, 0, 17)), (15, Parked));
     assert_eq!(world.refill("p1", report(cap, 15, 0, 17)), (17, Open));
-    // It has now served so much more than the first that it is the leaf's home.
+    // It has now served so much more than the first that it is the leaf's depot.
     assert_eq!(world.refill("p1", Report { want: 200, ..report(cap, 17, 0, 17) }), (17 + 12, Open));
 }
 

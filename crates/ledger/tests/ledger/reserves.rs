@@ -7,14 +7,14 @@ use countdown_model::limits::most_forfeited;
 use countdown_model::refill::Verdict::{Exhausted, Open, Parked, Recall, Revoked, Stopped, Trim};
 use countdown_model::refill::{Batch, Report, Stops};
 
-use crate::homes::at_home;
+use crate::depots::at_depot;
 use crate::world::*;
 
 const PLENTY: u64 = 100_000;
 
-/// From a leaf's only home, which has had `recent` reads.
+/// From a leaf's only depot, which has had `recent` reads.
 pub fn busy(cap: CapId, served: u64, returned: u64, recent: u16) -> Report {
-    Report { homes: 1, ..at_home(cap, served, returned, recent) }
+    Report { depots: 1, ..at_depot(cap, served, returned, recent) }
 }
 
 /// p0 holds 500 of the leaf's units.
@@ -200,11 +200,11 @@ fn a_count_with_the_largest_forfeit_added_outlasts_a_crash() {
 }
 
 #[test]
-fn a_sole_home_shrinks_its_allowance_by_giving_back_when_two_more_come() {
+fn a_sole_depot_shrinks_its_allowance_by_giving_back_when_two_more_come() {
     let (mut world, cap) = with_reserve();
-    assert_eq!(world.update("p1", at_home(cap, 0, 0, 200)).allowance, 6);
-    assert_eq!(world.refill("p0", at_home(cap, 400, 0, 200)), (500, Trim(16)));
-    let reports = [at_home(cap, 400, 84, 200), at_home(cap, 9, 0, 200), at_home(cap, 0, 0, 200)];
+    assert_eq!(world.update("p1", at_depot(cap, 0, 0, 200)).allowance, 6);
+    assert_eq!(world.refill("p0", at_depot(cap, 400, 0, 200)), (500, Trim(16)));
+    let reports = [at_depot(cap, 400, 84, 200), at_depot(cap, 9, 0, 200), at_depot(cap, 0, 0, 200)];
     for (peer, report) in PEERS.iter().zip(reports) {
         assert_eq!(world.update(peer, report).allowance, 16);
     }

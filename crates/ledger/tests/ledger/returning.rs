@@ -88,7 +88,7 @@ fn a_count_is_used_up_only_once_its_revoked_childs_units_are_gone() {
 }
 
 fn busy(cap: CapId) -> Report {
-    Report { want: 48, recent: 1_000, homes: 1, ..report(cap, 0, 0, 1) }
+    Report { want: 48, recent: 1_000, depots: 1, ..report(cap, 0, 0, 1) }
 }
 
 #[test]

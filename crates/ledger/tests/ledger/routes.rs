@@ -284,7 +284,7 @@ fn the_few_mirrors_at_the_askers_site_are_named_among_many_elsewhere() {
                 |name| far.mirrors.iter().any(|it| it.name.as_str() == name && it.role == role);
             assert!(is_named("m0") && is_named("m1"));
         }
-        assert_ne!(from_grantor(far.first_home().unwrap()), 0);
+        assert_ne!(from_grantor(far.first_depot().unwrap()), 0);
         assert!(near.mirrors.iter().all(|it| from_grantor(it.endpoint.device) == 0));
     }
 }

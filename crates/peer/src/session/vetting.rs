@@ -59,7 +59,7 @@ fn capability_of(message: &ToPeer) -> Option<CapId> {
     match message {
         ToPeer::Request { cap, .. }
         | ToPeer::RequestIn { cap, .. }
-        | ToPeer::Homes { cap, .. }
+        | ToPeer::Depots { cap, .. }
         | ToPeer::Prepare { cap }
         | ToPeer::Announce { cap, .. } => Some(*cap),
         _ => None,

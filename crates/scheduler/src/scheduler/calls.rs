@@ -12,7 +12,7 @@ use super::{MIN_OPEN_BYTES, REVIEWS_PER_TICK, Scheduler, path_bytes};
 use crate::admission::OPEN_READS;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::{Output, Pool};
-use crate::progress::{MAX_HOMES, Place, Read};
+use crate::progress::{MAX_DEPOTS, Place, Read};
 use crate::read::{Candidate, Event, Manner, Outlook, Prospect, ReadId, Wanted};
 use crate::speed::MIB;
 use crate::timing::MAX_STALL;
@@ -25,12 +25,12 @@ pub struct Depth {
 }
 
 impl<R: Clone> Scheduler<R> {
-    pub fn new(max_connections: usize, homes: usize) -> Self {
+    pub fn new(max_connections: usize, depots: usize) -> Self {
         Self {
             pool: Pool::new(max_connections),
             leaves: BTreeMap::new(),
             reads: BTreeMap::new(),
-            homes: homes.clamp(1, MAX_HOMES),
+            depots: depots.clamp(1, MAX_DEPOTS),
             last_id: 0,
             ticks: 0,
             ticked_at: None,

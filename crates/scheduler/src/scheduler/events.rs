@@ -329,7 +329,7 @@ impl<R: Clone> Scheduler<R> {
                 leaf.growth.served = leaf.growth.served.saturating_add(1);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
-                    // As a slow miss it would keep the leaf to one home, and so to fewer units still.
+                    // As a slow miss it would keep the leaf to one depot, and so to fewer units still.
                     (_, true) => leaf.refill.sample(beyond, now),
                     (true, false) => leaf.miss.sample(beyond, now),
                     (false, false) => {}

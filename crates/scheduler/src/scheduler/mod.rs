@@ -28,8 +28,8 @@ pub struct Scheduler<R> {
     pool: Pool<R>,
     leaves: BTreeMap<CapId, Leaf>,
     reads: BTreeMap<ReadId, Box<Read<R>>>,
-    /// How many homes a busy leaf keeps.
-    homes: usize,
+    /// How many depots a busy leaf keeps.
+    depots: usize,
     /// Of reads and of requests.
     last_id: u64,
     ticks: u64,

@@ -14,7 +14,7 @@ use crate::connection::ConnectionId;
 use crate::leaf::{Lane, Leaf};
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::{Output, Pool};
-use crate::progress::{Homes, Read};
+use crate::progress::{Depots, Read};
 use crate::timing::{MAX_STALL, OVERDUE};
 
 impl<R: Clone> Scheduler<R> {
@@ -25,7 +25,7 @@ impl<R: Clone> Scheduler<R> {
         if !std::mem::replace(&mut self.pool[id.peer].is_leaving, true) {
             self.pool.has_news = true;
             for leaf in self.leaves.values_mut() {
-                send_away(leaf, id.peer, &mut self.pool, self.homes, now);
+                send_away(leaf, id.peer, &mut self.pool, self.depots, now);
             }
         }
         self.part_if_ready();
@@ -70,30 +70,30 @@ impl<R: Clone> Scheduler<R> {
     }
 }
 
-/// Has the leaf's next homes prepare now, as its next read may come only after the stop.
-fn send_away<R>(leaf: &mut Leaf, from: PeerId, pool: &mut Pool<R>, homes: usize, now: Instant) {
+/// Has the leaf's next depots prepare now, as its next read may come only after the stop.
+fn send_away<R>(leaf: &mut Leaf, from: PeerId, pool: &mut Pool<R>, depots: usize, now: Instant) {
     let is_used = |it: &Lane| it.is_visited && it.sent_at.is_some_and(|at| now < at + OVERDUE);
     let Some(usual) = leaf.usual.clone().filter(|_| leaf.lane(from).is_some_and(is_used)) else {
         return;
     };
     leaf.lane_mut(from).was_left = true;
     let (cap, read) = (usual.leaf, Read::new(usual, (), now));
-    let next = Choice::new(pool, leaf, &read, now).best(homes);
-    let Some((best, homes)) = next else { return };
-    for peer in homes.iter().chain([&best]) {
-        prepare(leaf, cap, (*peer, homes), pool, now);
+    let next = Choice::new(pool, leaf, &read, now).best(depots);
+    let Some((best, depots)) = next else { return };
+    for peer in depots.iter().chain([&best]) {
+        prepare(leaf, cap, (*peer, depots), pool, now);
     }
 }
 
-/// The peer and homes for a read whose `best` ones are these. They differ only while a leaf that was sent
+/// The peer and depots for a read whose `best` ones are these. They differ only while a leaf that was sent
 /// away waits for the peer to prepare, and has units at another.
 pub(super) fn while_moving<R>(
-    best @ (peer, homes): (PeerId, Homes),
+    best @ (peer, depots): (PeerId, Depots),
     leaf: &mut Leaf,
     read: &Read<R>,
     pool: &mut Pool<R>,
     now: Instant,
-) -> (PeerId, Homes) {
+) -> (PeerId, Depots) {
     let is_cold = leaf.lane(peer).is_none_or(|it| !it.is_visited);
     if !is_cold || !leaf.lanes.iter().any(|it| it.was_left) {
         return best;
@@ -111,15 +111,15 @@ pub(super) fn while_moving<R>(
     let serves = |it: &(Standing, _)| it.0 <= Standing::Avoided(Fault::Leaving, now);
     let Some((_, stand_in)) = by_merit.filter(serves).min_by_key(|it| it.0) else { return best };
     prepare(leaf, read.wanted.leaf, best, pool, now);
-    let mut alone = Homes::default();
+    let mut alone = Depots::default();
     alone.push(stand_in);
-    (stand_in, if homes.contains(&stand_in) { homes } else { alone })
+    (stand_in, if depots.contains(&stand_in) { depots } else { alone })
 }
 
 fn prepare<R>(
     leaf: &mut Leaf,
     cap: CapId,
-    (peer, homes): (PeerId, Homes),
+    (peer, depots): (PeerId, Depots),
     pool: &mut Pool<R>,
     now: Instant,
 ) {
@@ -128,9 +128,9 @@ fn prepare<R>(
     if !lane.is_visited && lane.preparing_since.is_none_or(|at| now >= at + MAX_STALL) {
         lane.preparing_since = Some(now);
         pool.connect(peer, now);
-        // The leader gives spare units only to a home, and the leaf has not left its last one yet.
-        lane.told_homes = homes.len().max(2) as u8;
-        pool.hint(peer, ToPeer::Homes { cap, homes: lane.told_homes });
+        // The leader gives spare units only to a depot, and the leaf has not left its last one yet.
+        lane.told_depots = depots.len().max(2) as u8;
+        pool.hint(peer, ToPeer::Depots { cap, depots: lane.told_depots });
         pool.hint(peer, ToPeer::Prepare { cap });
     }
 }

@@ -13,7 +13,7 @@ use crate::connection::Request;
 use crate::leaf::Lane;
 use crate::peer::{PeerId, Standing};
 use crate::pool::{Output, Pool};
-use crate::progress::{Attempt, Homes, Place};
+use crate::progress::{Attempt, Depots, Place};
 use crate::read::{Event, Manner, ReadId, Wanted};
 use crate::timing::{CROWDED, MAX_STALL, PEER_QUEUE, PING_AFTER, RETRY, TICK};
 
@@ -29,12 +29,12 @@ impl<R: Clone> Scheduler<R> {
             return self.enqueue(id, only.peer, now);
         }
         let mut choice = Choice::new(&mut self.pool, leaf, read, now);
-        let best = choice.best(self.homes);
+        let best = choice.best(self.depots);
         let last_resort = best.is_none().then(|| choice.last_resort()).flatten();
         let best = best.map(|it| super::moving::while_moving(it, leaf, read, &mut self.pool, now));
         let peer = best.map(|(peer, _)| peer).or(last_resort);
         let is_first_try = read.failed.is_empty() && read.earlier.is_empty();
-        read.homes = best.filter(|_| is_first_try).map_or(Homes::default(), |(_, homes)| homes);
+        read.depots = best.filter(|_| is_first_try).map_or(Depots::default(), |(_, depots)| depots);
         read.place = Place::Stranded;
         // Wider routes may name a mirror that spares the publisher.
         let mut others = read.wanted.candidates.iter().skip(1);
@@ -159,18 +159,18 @@ impl<R: Clone> Scheduler<R> {
             is_long && Choice::new(&mut self.pool, leaf, read, now).is_optional_at(peer);
         if !matches!(manner, Manner::Fetch(_) | Manner::Test) {
             self.pool.unhint(peer, &ToPeer::Release { cap });
-            for left in leaf.visit(peer, &read.homes) {
+            for left in leaf.visit(peer, &read.depots) {
                 self.pool.hint(left, ToPeer::Release { cap });
             }
         }
-        let (is_busy, homes) = (leaf.is_busy(), read.homes.len() as u8);
-        // A first home must hear at once, as the others' units are with it.
+        let (is_busy, depots) = (leaf.is_busy(), read.depots.len() as u8);
+        // A first depot must hear at once, as the others' units are with it.
         for lane in leaf.lanes.iter_mut().filter(|it| it.is_visited) {
-            // Paths with fewer copies do not make a busy leaf's homes fewer.
-            let is_news = homes > lane.told_homes || (homes < lane.told_homes && !is_busy);
-            if is_news && read.homes.contains(&lane.peer) {
-                lane.told_homes = homes;
-                self.pool.hint(lane.peer, ToPeer::Homes { cap, homes });
+            // Paths with fewer copies do not make a busy leaf's depots fewer.
+            let is_news = depots > lane.told_depots || (depots < lane.told_depots && !is_busy);
+            if is_news && read.depots.contains(&lane.peer) {
+                lane.told_depots = depots;
+                self.pool.hint(lane.peer, ToPeer::Depots { cap, depots });
             }
         }
         let lane = leaf.lane_mut(peer);
@@ -240,7 +240,7 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     let pacer = if matches!(wanted.manner, Manner::Fetch(_)) { None } else { Some(&lane.pacer) };
     let is_due = wanted.is_long || pacer.is_none_or(|it| it.is_due(now));
     let least = pacer
-        .map_or(OPEN_READS, |it| it.least_open(pool.lag(lane.peer, now), lane.told_homes, now));
+        .map_or(OPEN_READS, |it| it.least_open(pool.lag(lane.peer, now), lane.told_depots, now));
     let (is_dry, is_crowded) =
         (lane.units == 0, lane.pacer.pace.is_some() && peer.lag > PING_AFTER);
     let queue = match pool.is_starved(now) {

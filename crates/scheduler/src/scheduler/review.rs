@@ -10,7 +10,7 @@ use crate::choice::Choice;
 use crate::leaf::Lane;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Output;
-use crate::progress::{Attempt, Homes, Place, Read};
+use crate::progress::{Attempt, Depots, Place, Read};
 use crate::read::{Event, Manner, ReadId};
 use crate::timing::{MAX_QUEUED, MAX_STALL, OVERDUE, PING_AFTER, SECOND_OPINION, SLOW_MIB, TICK};
 
@@ -295,7 +295,7 @@ impl<R: Clone> Scheduler<R> {
 
     fn move_to(&mut self, id: ReadId, peer: PeerId, cancels: bool, now: Instant) {
         self.leave(id, cancels, now);
-        self.reads.entry(id).and_modify(|read| read.homes = Homes::default());
+        self.reads.entry(id).and_modify(|read| read.depots = Depots::default());
         self.enqueue(id, peer, now);
     }
 

@@ -52,7 +52,7 @@ pub struct Args {
     stay: bool,
     /// With `--stay`, it reads at so many. Each burst goes to either of two that its shot prefers
     #[arg(long, default_value_t = 1, requires = "stay")]
-    homes: u8,
+    depots: u8,
     /// Peers make no checks, so every refill is logged
     #[arg(long)]
     no_reserves: bool,

@@ -208,8 +208,8 @@ impl Liar {
         report.totals.granted = totals.granted;
         report.need = totals.granted + dice.pick(&[0, 0, 1, 8, 64]);
         report.want = report.need + dice.pick(&[0, 0, 48]);
-        (report.recent, report.homes) = (dice.pick(&[0, 200, u16::MAX]), dice.pick(&[0, 3, 255]));
-        (report.allowance, report.is_pressed) = (report.line as u8, report.homes > 0);
+        (report.recent, report.depots) = (dice.pick(&[0, 200, u16::MAX]), dice.pick(&[0, 3, 255]));
+        (report.allowance, report.is_pressed) = (report.line as u8, report.depots > 0);
         let field =
             if dice.one_in(2) { &mut report.totals.served } else { &mut report.totals.returned };
         let lie = match dice.below(12) {

@@ -141,7 +141,7 @@ impl Wires {
                         Ok((ToPeer::RequestIn { id, cap, operation, version }, _)) => {
                             (Some((id, operation)), cap, Some(version))
                         }
-                        Ok((ToPeer::Announce { cap, .. } | ToPeer::Homes { cap, .. }, _)) => {
+                        Ok((ToPeer::Announce { cap, .. } | ToPeer::Depots { cap, .. }, _)) => {
                             (None, cap, None)
                         }
                         _ => continue,

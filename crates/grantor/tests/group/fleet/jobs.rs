@@ -1,4 +1,4 @@
-//! A job, which keeps its pace however long its reads wait, and chooses homes much as a client does.
+//! A job, which keeps its pace however long its reads wait, and chooses depots much as a client does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use super::noise::about;
 
 const BURST: u32 = 4;
-/// A job has one home until it has made this many reads.
+/// A job has one depot until it has made this many reads.
 const BUSY_READS: u64 = 24;
 const OPEN_READS: usize = 64;
 const READS_IN_A_FOLDER: u32 = 20;
@@ -25,7 +25,7 @@ pub struct Job {
     pub backlog: VecDeque<Time>,
     rate: f64,
     next_burst: Time,
-    /// The home that its present folder likes least.
+    /// The depot that its present folder likes least.
     spared: usize,
 }
 
@@ -35,15 +35,15 @@ pub struct Lane {
     pub open: usize,
     /// What the last reply said was left.
     pub units: usize,
-    pub told_homes: u8,
+    pub told_depots: u8,
 }
 
 impl Job {
     pub fn new(leaf: Leaf, starts: Time, peers: usize, random: &mut StdRng) -> Self {
-        let homes = rand::seq::index::sample(random, peers, 3);
+        let depots = rand::seq::index::sample(random, peers, 3);
         Self {
             leaf,
-            lanes: [0, 1, 2].map(|it| Lane { peer: homes.index(it), ..Lane::default() }),
+            lanes: [0, 1, 2].map(|it| Lane { peer: depots.index(it), ..Lane::default() }),
             ends_at: starts + about(random, MEAN_LIFE),
             sent: 0,
             backlog: VecDeque::new(),
@@ -63,15 +63,15 @@ impl Job {
         }
     }
 
-    pub fn homes(&self) -> u8 {
+    pub fn depots(&self) -> u8 {
         if self.sent + (self.backlog.len() as u64) < BUSY_READS { 1 } else { 3 }
     }
 
     /// The next read that may be sent: its lane, and when it was due.
     pub fn next_read(&mut self, random: &mut StdRng) -> Option<(usize, Time)> {
         self.backlog.front()?;
-        let homes = usize::from(self.homes());
-        let with_room = (0..homes).filter(|it| self.lanes[*it].open < OPEN_READS / homes + 2);
+        let depots = usize::from(self.depots());
+        let with_room = (0..depots).filter(|it| self.lanes[*it].open < OPEN_READS / depots + 2);
         let chosen = with_room.min_by_key(|it| {
             let Lane { open, units, .. } = self.lanes[*it];
             (open > 0 && open >= units, open < units && *it == self.spared, open)

@@ -25,7 +25,7 @@ pub enum Event {
     Busy {
         run: Index,
         recent: u16,
-        homes: u8,
+        depots: u8,
         is_pressed: bool,
     },
     Lie {
@@ -130,7 +130,7 @@ pub fn event() -> impl Strategy<Value = Event> {
             .prop_map(|(surviving, announced)| Event::Elect { surviving, announced }),
         2 => Just(Event::ReleaseIdle),
         8 => (index(), select(vec![30, 100, 2_000]), 0..4u8, any::<bool>())
-            .prop_map(|(run, recent, homes, is_pressed)| Event::Busy { run, recent, homes, is_pressed }),
+            .prop_map(|(run, recent, depots, is_pressed)| Event::Busy { run, recent, depots, is_pressed }),
     ]
 }
 

@@ -190,10 +190,10 @@ impl History {
             Event::Read { run, read, pace } => {
                 self.read(run.index(self.runs.len()), read, pace);
             }
-            Event::Busy { run, recent, homes, is_pressed } => {
+            Event::Busy { run, recent, depots, is_pressed } => {
                 let (peer, _) = run.get_mut(&mut self.runs);
-                (peer.recent, peer.homes, peer.is_pressed) = (recent, homes, is_pressed);
-                peer.narrow(48 >> homes);
+                (peer.recent, peer.depots, peer.is_pressed) = (recent, depots, is_pressed);
+                peer.narrow(48 >> depots);
             }
             Event::Lie { read, lie, pace } => self.lie(read, lie, pace),
             Event::Deliver { message, copies } if !self.network.is_empty() => {

@@ -20,7 +20,7 @@ const MIRRORS: usize = 400;
 const SHOTS: usize = 60_000;
 const SHOTS_IN_A_JOB: usize = 40;
 
-/// The links of each agent and of its home, not yet connected, and its capability.
+/// The links of each agent and of its depot, not yet connected, and its capability.
 pub struct Flood(Vec<([Group; 2], CapId)>);
 
 impl Flood {
@@ -47,7 +47,7 @@ impl Flood {
         }))
         .await?;
         let agents = bed.admit("agent", agents).await?;
-        let jobs = in_bulk(agents.iter().zip(mirrors.iter().cycle()).map(async |(name, home)| {
+        let jobs = in_bulk(agents.iter().zip(mirrors.iter().cycle()).map(async |(name, depot)| {
             // Each tenfold range of shots is as popular as the next.
             let shot = || (SHOTS as f64).powf(rand::random()) as usize - 1;
             let scope = Some(Scope::parse((0..SHOTS_IN_A_JOB).map(|_| folder(shot())))?);
@@ -55,7 +55,7 @@ impl Flood {
             let grant = Command::Grant { share: share.clone(), issue, for_mirror: false };
             let link =
                 |it: &Name| bed.cast.link(it.as_str(), &bed.roster).led_by(bed.admin.leader());
-            Ok(([name, home].map(link), issued(&bed.admin, grant).await?[0]))
+            Ok(([name, depot].map(link), issued(&bed.admin, grant).await?[0]))
         }));
         Ok(Self(jobs.await?))
     }
@@ -90,13 +90,13 @@ impl Flood {
 
 /// Asks once as a holder does, and then as its mirrors do. Gives the time of the first answer, the
 /// waits for those inside `span`, and their bytes.
-async fn ask([own, home]: [Group; 2], cap: CapId, span: Span) -> Result<(Instant, Tally, u64)> {
+async fn ask([own, depot]: [Group; 2], cap: CapId, span: Span) -> Result<(Instant, Tally, u64)> {
     let routes = |breadth| Query::Routes { cap, path: SharePath::root(), breadth };
     own.query(routes(Breadth::Brief)).await?;
     let (first, mut waits, mut bytes) = (Instant::now(), Tally::new(), 0);
     while Instant::now() < span.until {
         let asked = Instant::now();
-        let Answer::Routes(routes) = home.query(routes(Breadth::Usual)).await? else {
+        let Answer::Routes(routes) = depot.query(routes(Breadth::Usual)).await? else {
             bail!("the group gave the wrong kind of answer");
         };
         if span.contains(Instant::now()) {

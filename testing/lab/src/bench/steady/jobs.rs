@@ -11,7 +11,7 @@ use rand::RngExt;
 const BURST: u32 = 4;
 
 pub struct Jobs {
-    pub homes: u8,
+    pub depots: u8,
     /// Each leaf that reads here, with its bursts a second.
     leaves: Vec<(Leaf, f64)>,
     due: BinaryHeap<Reverse<(Instant, usize)>>,
@@ -19,15 +19,15 @@ pub struct Jobs {
 
 impl Jobs {
     /// The jobs of each of `peers`. The fastest job makes 8 reads for 3 of the slowest, and each of a
-    /// job's homes gets half as many as the one before it.
-    pub fn place(leaves: &[Leaf], peers: usize, homes: u8, rate: f64) -> Vec<Self> {
-        let none = |_| Self { homes, leaves: Vec::new(), due: BinaryHeap::new() };
+    /// job's depots gets half as many as the one before it.
+    pub fn place(leaves: &[Leaf], peers: usize, depots: u8, rate: f64) -> Vec<Self> {
+        let none = |_| Self { depots, leaves: Vec::new(), due: BinaryHeap::new() };
         let (mut placed, mut random) = (Vec::from_iter((0..peers).map(none)), rand::rng());
         let mean = rate / f64::from(BURST) / leaves.len() as f64;
         for leaf in leaves {
-            let least = mean * random.random_range(3.0..8.0) / 5.5 / f64::from((1 << homes) - 1);
+            let least = mean * random.random_range(3.0..8.0) / 5.5 / f64::from((1 << depots) - 1);
             let starts = Instant::now() + Duration::from_secs_f64(random.random());
-            let chosen = rand::seq::index::sample(&mut random, peers, homes.into());
+            let chosen = rand::seq::index::sample(&mut random, peers, depots.into());
             for (rank, peer) in chosen.into_iter().enumerate() {
                 let jobs: &mut Self = &mut placed[peer];
                 jobs.due.push(Reverse((starts, jobs.leaves.len())));

@@ -43,7 +43,7 @@ pub struct Args {
     jobs: u16,
     /// Peers that each job reads from
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=4))]
-    homes: u8,
+    depots: u8,
     /// Reads a second of all jobs together
     #[arg(long, value_name = "N", default_value_t = 1_600_000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
@@ -66,7 +66,7 @@ async fn measure(args: &Args) -> Result<()> {
     let link = |name: &str| bed.cast.link(name, &bed.roster);
     let peers =
         in_bulk(names.iter().map(|it| Peer::register(link(it.as_str()), args.logged))).await?;
-    let jobs = Jobs::place(&leaves, peers.len(), args.homes, args.rate.into());
+    let jobs = Jobs::place(&leaves, peers.len(), args.depots, args.rate.into());
 
     let from = Instant::now() + WARM_UP;
     let span = Span { from, until: from + Duration::from_secs(args.common.seconds) };

@@ -93,7 +93,7 @@ impl Peer {
                     self.finish(now, now, taken);
                 }
             }
-            self.budget.set_homes(time, leaf, jobs.homes);
+            self.budget.set_depots(time, leaf, jobs.depots);
         }
         if let Some(check) = self.budget.poll_check(time) {
             self.link.check(check);

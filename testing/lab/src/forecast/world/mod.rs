@@ -49,7 +49,7 @@ pub struct World<'a> {
     /// Where each capability reads each shot, or all of them.
     choices: HashMap<(CapIndex, Option<ShotIndex>), usize>,
     /// Each capability's, if it has several.
-    homes: HashMap<CapIndex, Vec<usize>>,
+    depots: HashMap<CapIndex, Vec<usize>>,
     /// When readers leave the peers that have frozen.
     noticed_at: Time,
     peers: Vec<Peer>,
@@ -164,7 +164,7 @@ impl<'a> World<'a> {
             agents: (0..plan.agents.len() as u32).map(agent).collect(),
             leaves,
             choices: HashMap::new(),
-            homes: HashMap::new(),
+            depots: HashMap::new(),
             noticed_at: Time::MAX,
             peers,
             by_device,
@@ -218,7 +218,7 @@ impl<'a> World<'a> {
                 self.poll_peer(peer);
             }
             Event::Freeze => self.freeze(),
-            Event::Noticed => (self.choices, self.homes) = Default::default(),
+            Event::Noticed => (self.choices, self.depots) = Default::default(),
             Event::FailsOver(read) => self.pass_on(read),
             Event::Sent(peer, read, unit) => {
                 self.on_sent(read);

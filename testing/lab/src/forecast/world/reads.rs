@@ -17,7 +17,7 @@ pub struct Read {
     work: Duration,
     cap: CapIndex,
     shot: ShotIndex,
-    /// Its burst goes to the second of the homes that the shot prefers.
+    /// Its burst goes to the second of the depots that the shot prefers.
     takes_second: bool,
     stage: Stage,
 }
@@ -38,13 +38,13 @@ impl World<'_> {
     pub(super) fn send_reads(&mut self, agent: usize) {
         let (now, mut touched) = (self.now, Vec::new());
         let misses = self.args.misses > 0 && self.random.random_ratio(self.args.misses, 100);
-        let has_one_home = self.args.homes < 2;
-        let takes_second = !has_one_home && self.random.random();
+        let has_one_depot = self.args.depots < 2;
+        let takes_second = !has_one_depot && self.random.random();
         while let Some(planned) = self.agents[agent].reads.next_if(|it| it.at <= micros(now)) {
             let read = self.read_of(&planned, misses, takes_second);
             let (index, leaf) = (self.choose_peer(read), self.leaves[&read.cap]);
             let last_visit = &mut self.agents[agent].last_visit;
-            let last_visit = (has_one_home && read.stage != Stage::Spill)
+            let last_visit = (has_one_depot && read.stage != Stage::Spill)
                 .then(|| last_visit.replace((index, leaf)))
                 .flatten();
             if let Some((left, leaf)) = last_visit.filter(|last| *last != (index, leaf)) {
@@ -169,29 +169,29 @@ impl World<'_> {
         (!is_left, blake3::hash(key.as_flattened()).into())
     }
 
-    fn choose_home(&mut self, read: Read) -> usize {
-        if !self.homes.contains_key(&read.cap) {
-            let mut homes = Vec::from_iter(0..self.peers.len());
-            homes.sort_by_cached_key(|index| Reverse(self.rank(read.cap, *index)));
-            homes.truncate(self.args.homes.into());
-            for &index in &homes {
-                self.peers[index].budget.set_homes(
+    fn choose_depot(&mut self, read: Read) -> usize {
+        if !self.depots.contains_key(&read.cap) {
+            let mut depots = Vec::from_iter(0..self.peers.len());
+            depots.sort_by_cached_key(|index| Reverse(self.rank(read.cap, *index)));
+            depots.truncate(self.args.depots.into());
+            for &index in &depots {
+                self.peers[index].budget.set_depots(
                     self.now,
                     self.leaves[&read.cap],
-                    self.args.homes,
+                    self.args.depots,
                 );
             }
-            self.homes.insert(read.cap, homes);
+            self.depots.insert(read.cap, depots);
         }
-        let homes = &self.homes[&read.cap];
-        homes[(read.shot as usize + usize::from(read.takes_second)) % homes.len()]
+        let depots = &self.depots[&read.cap];
+        depots[(read.shot as usize + usize::from(read.takes_second)) % depots.len()]
     }
 
     fn choose_peer(&mut self, read: Read) -> usize {
         let anywhere = self.args.stay && !matches!(read.stage, Stage::Fetch(_) | Stage::Spill);
         let key = (read.cap, (!anywhere).then_some(read.shot));
-        if anywhere && self.args.homes > 1 {
-            return self.choose_home(read);
+        if anywhere && self.args.depots > 1 {
+            return self.choose_depot(read);
         } else if let Some(known) = self.choices.get(&key) {
             return *known;
         }

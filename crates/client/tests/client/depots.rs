@@ -12,7 +12,7 @@ use crate::world::{CAP, MIB, Mood, World, contents, path};
 const FILES: [(&str, u64); 3] = [("a/f", MIB), ("b/f", MIB), ("c/f", MIB)];
 
 /// The stories of `countdown-scheduler` have several.
-pub fn with_one_home(world: &World) -> Capability {
+pub fn with_one_depot(world: &World) -> Capability {
     world.client(Options { homes: 1, ..Options::default() }).capability(CAP)
 }
 
@@ -20,7 +20,7 @@ pub fn with_one_home(world: &World) -> Capability {
 async fn farm() -> (World, Capability, Vec<usize>) {
     let world = World::new(5, &FILES);
     world.state().peers[..3].iter_mut().for_each(|peer| peer.role = Some(Role::OnDemand));
-    let (ranking, capability) = (world.ranking().await, with_one_home(&world));
+    let (ranking, capability) = (world.ranking().await, with_one_depot(&world));
     (world, capability, ranking)
 }
 
@@ -109,7 +109,7 @@ async fn long_reads_leave_a_slow_path_for_a_copy_and_the_mirror_keeps_its_units(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_reader_has_three_homes_by_default_and_releases_none() {
+async fn a_busy_reader_has_three_depots_by_default_and_releases_none() {
     let (world, _, peers) = farm().await;
     let served = read(&world, &world.capability(), 600, 9, &peers).await;
     assert!(served[..3].iter().all(|it| *it > 0) && served[3..] == [0, 0], "{served:?}");

@@ -12,9 +12,9 @@ use crate::office::{Outbox, Wakeups};
 
 /// The latest connection of each serving peer to this replica.
 #[derive(Default)]
-pub struct Homes(Mutex<BTreeMap<DeviceId, Arc<Outbox<FromGrantor>>>>);
+pub struct Arrivals(Mutex<BTreeMap<DeviceId, Arc<Outbox<FromGrantor>>>>);
 
-impl Homes {
+impl Arrivals {
     pub fn add(&self, peer: DeviceId, outbox: &Arc<Outbox<FromGrantor>>) {
         self.0.lock().insert(peer, outbox.clone());
     }
@@ -25,7 +25,7 @@ impl Homes {
 
     /// The holder is being sent these `routes` for a read.
     pub fn expect(&self, routes: &Routes) {
-        if let Some(outbox) = routes.first_home().and_then(|it| self.0.lock().get(&it).cloned()) {
+        if let Some(outbox) = routes.first_depot().and_then(|it| self.0.lock().get(&it).cloned()) {
             let (cap, reader) = (routes.leaf, routes.terms.holder);
             outbox.offer(FromGrantor::Expect { cap, reader }, &mut Wakeups::default());
         }
