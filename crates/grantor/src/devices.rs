@@ -20,10 +20,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::access::Required;
-use crate::allowances::{Allowance, Charge};
 use crate::calls::Turn;
 use crate::checks::waiting::Asked;
 use crate::contacts::Visit;
+use crate::device_memory::{Charge, MemoryUse};
 use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
@@ -214,7 +214,7 @@ impl<'a> Session<'a> {
             return Ok(refusal);
         }
         self.rare = self.rare_events();
-        let mut allowance = self.node.allowances.of(self.device);
+        let mut memory = self.node.device_memory.of(self.device);
         let (mut received, mut is_known) = (reader.received(), self.is_known());
         if !is_known {
             self.rare.push(every(STRANGER_LIMIT, RareEvent::StrangerCheck));
@@ -228,7 +228,7 @@ impl<'a> Session<'a> {
                 }
                 reader.set_limit(limits::FRAME_BYTES);
             }
-            allowance.set_unsent(writer.pending() + self.answered_bytes);
+            memory.set_unsent(writer.pending() + self.answered_bytes);
             let can_send = writer.pending() < UNSENT_BYTES;
             let can_take =
                 self.calls.len() + self.waiting.len() < open_calls && self.open_bytes < OPEN_BYTES;
@@ -263,13 +263,13 @@ impl<'a> Session<'a> {
                 // Also for a device that does not read, as a call holds turns that others wait for.
                 Some((id, bytes, answer)) = self.calls.next(), if !self.calls.is_empty() => {
                     self.open_bytes -= bytes;
-                    self.keep(id, answer, &allowance);
+                    self.keep(id, answer, &memory);
                 }
                 Some(()) = OptionFuture::from(self.queued.as_mut()) => {
                     self.queued = None;
                     self.refill();
                 }
-                frame = allowance.frame(&mut reader), if can_send && can_take => {
+                frame = memory.frame(&mut reader), if can_send && can_take => {
                     if frame.is_err() {
                         // Closing thousands of connections in a row would hold up refills.
                         self.node.departures.clone().take(async {}).await;
@@ -437,7 +437,7 @@ impl<'a> Session<'a> {
     }
 
     /// A query can be asked again, so its answer is dropped if the device leaves too much unread.
-    fn keep(&mut self, id: u64, (position, result): Answer, allowance: &Allowance) {
+    fn keep(&mut self, id: u64, (position, result): Answer, memory: &MemoryUse) {
         let encode = |result| {
             let reply = FromGrantor::Reply { id, position, result };
             postcard::to_stdvec(&reply).expect("a reply is plain data")
@@ -445,7 +445,7 @@ impl<'a> Session<'a> {
         let (is_answer, mut frame) = (matches!(result, Ok(Reply::Answer(_))), encode(result));
         if frame.len() > limits::FRAME_BYTES {
             frame = encode(Err(Refusal::over_limit("bytes in an answer", limits::FRAME_BYTES)));
-        } else if is_answer && !allowance.has_room_for_answer(frame.len()) {
+        } else if is_answer && !memory.has_room_for_answer(frame.len()) {
             self.replica.core.counters.overloaded.add(1);
             frame = encode(Err(Refusal::Overloaded));
         }

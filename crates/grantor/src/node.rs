@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::allowances::Allowances;
 use crate::config::GrantorConfig;
 use crate::contacts::ContactBook;
+use crate::device_memory::DeviceMemory;
 use crate::members::Members;
 use crate::occupancy::Occupancy;
 use crate::raft::log::Log;
@@ -34,7 +34,7 @@ pub struct Node {
     /// How many connections for calls each other grantor has open to this one.
     pub callers: Mutex<BTreeMap<DeviceId, usize>>,
     pub occupancy: Occupancy,
-    pub allowances: Allowances,
+    pub device_memory: DeviceMemory,
     pub contacts: ContactBook,
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
@@ -102,7 +102,7 @@ impl Node {
             counters: Arc::default(),
             departures: Throttle::default(),
             callers: Mutex::default(),
-            allowances: Allowances::default(),
+            device_memory: DeviceMemory::default(),
             phase: watch::Sender::new(phase),
             joining: Default::default(),
         }

@@ -17,7 +17,7 @@ impl Scope {
         Effort::in_full(|effort| self.first_outside_within(other, effort))
     }
 
-    /// [`Self::first_outside`], within an allowance.
+    /// [`Self::first_outside`], within a limit.
     pub fn first_outside_within(
         &self,
         other: &Self,
@@ -107,7 +107,7 @@ impl Scope {
         Effort::in_full(|effort| self.meets_within(other, effort))
     }
 
-    /// [`Self::meets`], within an allowance. The work follows the smaller scope, and what the larger
+    /// [`Self::meets`], within a limit. The work follows the smaller scope, and what the larger
     /// has in the folders of the smaller one's frames.
     pub fn meets_within(&self, other: &Self, effort: &Effort) -> Result<bool, Refusal> {
         let (few, many) = if self.size() <= other.size() { (self, other) } else { (other, self) };

@@ -1,4 +1,4 @@
-//! Counts the work of comparing paths, so that a request can be held to an allowance with no clock.
+//! Counts the work of comparing paths, so that a request can be held to a limit with no clock.
 
 use std::cell::Cell;
 use std::cmp::Ordering;
@@ -19,16 +19,16 @@ pub fn steps_taken() -> usize {
 
 /// The steps that one request has taken. A step is one comparison of two short texts.
 ///
-/// It is looked at between items, so a comparison passes its allowance by the work of at most one.
+/// It is looked at between items, so a comparison passes its limit by the work of at most one.
 /// Replicas refuse a command by these counts, so they are part of the ledger's format.
 pub struct Effort {
     steps: Cell<usize>,
-    allowance: usize,
+    limit: usize,
 }
 
 impl Effort {
-    pub fn new(allowance: usize) -> Self {
-        Self { steps: Cell::new(0), allowance }
+    pub fn new(limit: usize) -> Self {
+        Self { steps: Cell::new(0), limit }
     }
 
     pub fn unlimited() -> Self {
@@ -45,10 +45,10 @@ impl Effort {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.steps() > self.allowance
+        self.steps() > self.limit
     }
 
-    /// Refuses once the allowance is spent.
+    /// Refuses once the limit is spent.
     pub fn check(&self) -> Result<(), Refusal> {
         if !self.is_spent() {
             return Ok(());
@@ -56,7 +56,7 @@ impl Effort {
         Err(Refusal::BadInput(format!(
             "comparing these paths takes too many steps: the limit is {}; name fewer at a time, or \
              name folders in place of files",
-            self.allowance
+            self.limit
         )))
     }
 
@@ -69,7 +69,7 @@ impl Effort {
         TAKEN.set(TAKEN.get().wrapping_add(steps));
     }
 
-    /// Counts the steps of a part of the work, which had an allowance of its own.
+    /// Counts the steps of a part of the work, which had a limit of its own.
     pub fn include(&self, part: &Self) {
         self.steps.set(self.steps().saturating_add(part.steps()));
     }
@@ -80,7 +80,7 @@ impl Effort {
         self.add((usize::BITS - items.leading_zeros()) as usize, bytes);
     }
 
-    /// Whether `holds` for any of `items`, unless the allowance ends before the answer is known.
+    /// Whether `holds` for any of `items`, unless the limit ends before the answer is known.
     pub(crate) fn any<T>(
         &self,
         items: impl IntoIterator<Item = T>,

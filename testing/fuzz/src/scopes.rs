@@ -6,7 +6,7 @@
 use countdown_model::limits::{SCOPE_BYTES, SCOPE_ITEMS};
 use countdown_model::{Effort, Scope, SharePath};
 
-const ALLOWANCE: usize = 1 << 18;
+const MOST_STEPS: usize = 1 << 18;
 /// The most steps for one path or one range: a few searches for each item of the other scope.
 const STEPS_PER_ITEM: usize = 1 << 20;
 
@@ -55,8 +55,8 @@ fn scope(lines: &str) -> Option<Scope> {
 }
 
 fn bounded<T>(work: impl FnOnce(&Effort) -> T) -> T {
-    let effort = Effort::new(ALLOWANCE);
+    let effort = Effort::new(MOST_STEPS);
     let result = work(&effort);
-    assert!(effort.steps() <= ALLOWANCE + STEPS_PER_ITEM, "it took {} steps", effort.steps());
+    assert!(effort.steps() <= MOST_STEPS + STEPS_PER_ITEM, "it took {} steps", effort.steps());
     result
 }

@@ -32,12 +32,9 @@ impl Checker {
 
     pub fn on_fetch_left(&mut self, leaf: CapId, mirror: DeviceId) {
         let verdict = self.count_in_outage(leaf).and_then(|()| {
-            let Some(allowance) = self.dismissed.get_mut(&mirror) else { return Ok(()) };
-            ensure!(
-                *allowance > 0,
-                "promise 2: {leaf} fetched more than its mirror's receipt said"
-            );
-            *allowance -= 1;
+            let Some(may_leak) = self.dismissed.get_mut(&mirror) else { return Ok(()) };
+            ensure!(*may_leak > 0, "promise 2: {leaf} fetched more than its mirror's receipt said");
+            *may_leak -= 1;
             Ok(())
         });
         self.record(verdict);

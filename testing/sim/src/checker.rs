@@ -88,7 +88,7 @@ pub struct Cap {
     /// Someone has asked to revoke it or one that it replaces, which dooms its replacements too.
     pub is_named: bool,
     /// Once its revocation is acknowledged: how many more operations the receipt allows under it.
-    pub allowance: Option<u64>,
+    pub may_leak: Option<u64>,
     /// The units out under it by its latest receipt.
     pub receipt: Option<u64>,
     /// Operations served under it, its descendants and their replacements.
@@ -148,10 +148,10 @@ impl Checker {
         self.tally.count("revocations", 1);
         self.revocations.push((self.position, id));
         let last_sent = self.last_sent();
-        let Cap { allowance, receipt, names, .. } = self.cap(id);
+        let Cap { may_leak, receipt, names, .. } = self.cap(id);
         names.last.get_or_insert(last_sent);
         *receipt = Some(outstanding);
-        *allowance = Some(allowance.unwrap_or(u64::MAX).min(outstanding));
+        *may_leak = Some(may_leak.unwrap_or(u64::MAX).min(outstanding));
     }
 
     pub fn is_revoked(&self, id: CapId) -> bool {
@@ -320,9 +320,9 @@ impl Checker {
         self.tally.worst_leak = self.tally.worst_leak.max(leaked);
         ensure!(leaked <= WINDOW, "promise 2: {leaf} got {leaked} operations after its revocation");
         for id in lineage(&self.caps, leaf).collect::<Vec<_>>() {
-            let Some(allowance) = &mut self.cap(id).allowance else { continue };
-            ensure!(*allowance > 0, "promise 2: more was served under {id} than its receipt said");
-            *allowance -= 1;
+            let Some(may_leak) = &mut self.cap(id).may_leak else { continue };
+            ensure!(*may_leak > 0, "promise 2: more was served under {id} than its receipt said");
+            *may_leak -= 1;
         }
         Ok(())
     }
@@ -383,7 +383,7 @@ fn children(rows: &[CapView], parent: CapId) -> impl Iterator<Item = &CapView> +
 }
 
 fn is_revoked(caps: &Caps, id: CapId) -> bool {
-    lineage(caps, id).any(|id| caps[&id].allowance.is_some())
+    lineage(caps, id).any(|id| caps[&id].may_leak.is_some())
 }
 
 /// `id` and its ancestors.

@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
-use super::allowance::{Allowance, Guessed, Stake};
 use super::device_cache::{DeviceCache, Found, MIN_SHARED_BYTES, OnDisk, Place};
 use super::forecast::{Forecast, Limits};
 use super::memory::{Memory, Room};
 use super::parts::{self, LONG_BYTES};
 use super::spill::{self, Slot, Spill};
 use super::stake_log::StakeLog;
+use super::stakes::{Guessed, Stake, Stakes};
 use super::store::{Block, Evicted, Held, Key, Origin, RECENT_BYTES, Store, in_block};
 use crate::cache::{Flight, launch};
 use crate::outline::Purse;
@@ -73,11 +73,11 @@ impl Drop for Claim {
 
 impl Purse for Weak<Inner> {
     fn take(&self) -> bool {
-        self.upgrade().is_some_and(|it| it.store.lock().allowance.take(Stake::Outline))
+        self.upgrade().is_some_and(|it| it.store.lock().stakes.take(Stake::Outline))
     }
 
     fn give_back(&self) {
-        self.upgrade().inspect(|it| it.store.lock().allowance.give_back(Stake::Outline));
+        self.upgrade().inspect(|it| it.store.lock().stakes.give_back(Stake::Outline));
     }
 }
 
@@ -103,7 +103,7 @@ impl BlockReader {
             if let (Ok(view), Some(inner)) =
                 (capability.leaf_status().ask_patiently().await, inner.upgrade())
             {
-                inner.store.lock().allowance.on_status(&view);
+                inner.store.lock().stakes.on_status(&view);
             }
         });
         blocks
@@ -118,8 +118,8 @@ impl BlockReader {
         capability.leaf_status().check()?;
         let blocks = Self::uncounted(capability, most_bytes);
         blocks.0.terms.get_or_init(|| terms);
-        status.iter().for_each(|view| blocks.0.store.lock().allowance.on_status(view));
-        blocks.1.set_spare_units(blocks.0.store.lock().allowance.spare_units());
+        status.iter().for_each(|view| blocks.0.store.lock().stakes.on_status(view));
+        blocks.1.set_spare_units(blocks.0.store.lock().stakes.spare_units());
         Ok(blocks)
     }
 
@@ -127,7 +127,7 @@ impl BlockReader {
         let log = capability.cache_dir().and_then(|it| StakeLog::open(it, capability.id()).ok());
         let inner = Arc::new(Inner {
             memory: Memory::new(most_bytes),
-            store: Mutex::new(Store::new(Allowance::new(log))),
+            store: Mutex::new(Store::new(Stakes::new(log))),
             forecast: Mutex::new(Forecast::new()),
             device: OnceLock::new(),
             device_uses: Arc::default(),
@@ -234,7 +234,7 @@ impl BlockReader {
             let store = &mut *self.0.store.lock();
             let (held, flight) = (store.blocks.get(&key), self.flight_of(store, &key));
             let is_there = flight.is_some() || matches!(held, Some(Held::Whole(_)));
-            store.allowance.on_wanted(&(path.clone(), key.1), is_there);
+            store.stakes.on_wanted(&(path.clone(), key.1), is_there);
             if let Some(Held::Whole(block)) = held {
                 return Ok(block.entry);
             }
@@ -259,13 +259,13 @@ impl BlockReader {
 
     pub(super) fn limits(&self) -> Limits {
         let (depth, room) = (self.1.depth(), self.most_bytes() as u64 / 2);
-        let allowance = &self.0.store.lock().allowance;
+        let stakes = &self.0.store.lock().stakes;
         Limits {
             depth,
             room,
-            next_blocks: allowance.earned(),
-            units_left: allowance.units_left(),
-            guesses: allowance.most_guesses(),
+            next_blocks: stakes.earned(),
+            units_left: stakes.units_left(),
+            guesses: stakes.most_guesses(),
         }
     }
 
@@ -285,7 +285,7 @@ impl BlockReader {
         // A file that this version has yet to prove is most likely as it was in the last.
         let likely = entry.or_else(|| self.1.earlier_listings()?.get(path)?.0.kind().file());
         let (key, store) = (self.key(path, entry, index), &mut *self.0.store.lock());
-        match store.allowance.guessed(&block) {
+        match store.stakes.guessed(&block) {
             Some(Guessed::Refused) => return false,
             _ if store.has(&self.key(path, likely, index)) => return true,
             Some(Guessed::Staked(_)) => return true,
@@ -299,7 +299,7 @@ impl BlockReader {
             return true;
         }
         let room = self.0.memory.try_room(length_of(entry, index));
-        let room = room.filter(|_| store.allowance.guess(block, stake));
+        let room = room.filter(|_| store.stakes.guess(block, stake));
         room.map(|room| drop(self.launch(store, &key, entry, Some(room)))).is_some()
     }
 
@@ -395,7 +395,7 @@ impl BlockReader {
         };
         let found = found.or_else(|| store.evicted(key).map(|it| Source::Ready(it.read(range))));
         let found = found.or_else(|| self.flight_of(store, key).map(Source::Whole));
-        store.allowance.on_wanted(&(key.0.clone(), key.1), found.is_some());
+        store.stakes.on_wanted(&(key.0.clone(), key.1), found.is_some());
         found
             .or_else(|| self.parts(store, key, entry, range.start..scattered_end?))
             .unwrap_or_else(|| Source::Whole(self.launch(store, key, Some(entry), None)))
@@ -462,7 +462,7 @@ impl BlockReader {
         let mut store = self.0.store.lock();
         store.blocks.fetching.pop(&key);
         self.check()?;
-        let on_refused = |_: &Refusal| store.allowance.on_refused(&(path.clone(), key.1));
+        let on_refused = |_: &Refusal| store.stakes.on_refused(&(path.clone(), key.1));
         let ((Verified { entry, bytes, .. }, on_disk), _room) = fetched.inspect_err(on_refused)?;
         let (key, is_shared) = (self.key(path, Some(entry), key.1), on_disk.is_some());
         let block = Block::new(entry, bytes, on_disk.unwrap_or_default());
@@ -494,7 +494,7 @@ impl BlockReader {
                     paid.bytes = bytes;
                     return Ok((paid, Some(on_disk)));
                 }
-                self.0.store.lock().allowance.on_unit_spent();
+                self.0.store.lock().stakes.on_unit_spent();
                 None
             }
         };
@@ -518,7 +518,7 @@ impl BlockReader {
         let mut store = self.0.store.lock();
         self.check()?;
         let (Verified { entry, bytes, .. }, _room) =
-            fetched.inspect_err(|_| store.allowance.give_back(Stake::Repeat))?;
+            fetched.inspect_err(|_| store.stakes.give_back(Stake::Repeat))?;
         let key = self.key(&path, Some(entry), index);
         let held = store.blocks.get(&key);
         let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
@@ -606,7 +606,7 @@ async fn watch_status(capability: Capability, inner: Weak<Inner>) {
             answer = status.poll(&capability) => answer,
         };
         let Some(inner) = inner.upgrade() else { return };
-        answer.iter().for_each(|view| inner.store.lock().allowance.on_status(view));
+        answer.iter().for_each(|view| inner.store.lock().stakes.on_status(view));
     }
     if let Some(inner) = inner.upgrade() {
         let mut store = inner.store.lock();

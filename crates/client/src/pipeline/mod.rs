@@ -3,7 +3,7 @@
 //! | File | Job | Pure |
 //! |---|---|---|
 //! | `forecast` | Which blocks a reader will want next | Yes |
-//! | `allowance`, `stake_log` | How many units may be risked on them, by all of a device's processes | |
+//! | `stakes`, `stake_log` | How many units may be risked on them, by all of a device's processes | |
 //! | `parts` | When a short read fetches less than a block | Yes |
 //! | `store`, `spill` | The blocks that a reader has paid for, in memory and on disk | |
 //! | `device_cache` | The blocks that any of the device's readers has fetched, for the next to pay for | |
@@ -13,7 +13,6 @@
 //! | `blocks`, `open_file` | Reads at any place, for the mount, the gateway and Python | |
 //! | `stream` | One range in order, for `cat` | |
 
-mod allowance;
 mod blocks;
 mod device_cache;
 mod forecast;
@@ -24,13 +23,14 @@ mod purge;
 mod sealed;
 mod spill;
 mod stake_log;
+mod stakes;
 mod store;
 mod stream;
 
-pub use allowance::count_with_parts;
-pub(crate) use allowance::sixteenth;
 pub use blocks::BlockReader;
 pub use memory::Loan;
 pub use open_file::OpenFile;
 pub use purge::{PURGE_INTERVAL, purge_unused_blocks};
+pub use stakes::count_with_parts;
+pub(crate) use stakes::sixteenth;
 pub use store::Evicted;

@@ -7,10 +7,10 @@ use countdown_content::{FileEntry, Kind};
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
-use super::allowance::Stake;
 use super::blocks::{BlockReader, Claim};
 use super::forecast::{Names, Read, Request, Run, Size};
 use super::memory::Loan;
+use super::stakes::Stake;
 use crate::{BLOCK_BYTES, Capability, Listed};
 
 /// One reader's view of a file. It follows that reader's reads to tell whether they are sequential.

@@ -11,11 +11,11 @@ use countdown_host::Need;
 use countdown_model::{Hash, Refusal, SharePath};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::allowance::{Allowance, Stake};
 use super::device_cache::OnDisk;
 use super::memory::MIN_WEIGHT;
 use super::parts::{self, Parts};
 use super::spill::{self, Slot, Spill};
+use super::stakes::{Stake, Stakes};
 use crate::BLOCK_BYTES;
 use crate::cache::{Lru, Weighted, lru};
 
@@ -40,7 +40,7 @@ pub(super) struct Store {
     pub overflow: Option<UnboundedSender<Arc<Evicted>>>,
     /// Those that it may still hold.
     evicted: Vec<Weak<Evicted>>,
-    pub allowance: Allowance,
+    pub stakes: Stakes,
     /// By path and block.
     claims: Lru<(SharePath, u64), Claimed>,
     /// The most that there were at once. Their buffers leave gaps in the heap, which no block fits.
@@ -107,7 +107,7 @@ impl Evicted {
 }
 
 impl Store {
-    pub fn new(allowance: Allowance) -> Self {
+    pub fn new(stakes: Stakes) -> Self {
         let blocks = Weighted::new(usize::MAX);
         Self {
             blocks,
@@ -115,7 +115,7 @@ impl Store {
             passing: VecDeque::new(),
             overflow: None,
             evicted: Vec::new(),
-            allowance,
+            stakes,
             claims: lru(),
             peak_claims: 0,
             outage: None,
@@ -131,13 +131,13 @@ impl Store {
         let Some(claimed) = self.claims.peek_mut(block) else { return };
         claimed.requests -= 1;
         if claimed.requests == 0 && self.claims.pop(block).is_some_and(|it| it.is_staked) {
-            self.allowance.give_back(Stake::Repeat);
+            self.stakes.give_back(Stake::Repeat);
         }
     }
 
     /// A disk that hangs is waited for if no stake can pay for the blocks again, but not for ever.
     pub fn need_of_disk(&self) -> Need {
-        let may_lose = self.allowance.losable_blocks() > 0 || spill::is_given_up();
+        let may_lose = self.stakes.losable_blocks() > 0 || spill::is_given_up();
         if may_lose { Need::Optional } else { Need::Required }
     }
 
@@ -160,7 +160,7 @@ impl Store {
     /// The stake that waited for this fetch, if any, is now spent.
     pub fn on_fetch(&mut self, key @ (path, index, _): &Key) {
         if self.spill.as_mut().is_some_and(|spill| spill.had(key)) {
-            self.allowance.on_block_lost();
+            self.stakes.on_block_lost();
         }
         self.claims
             .peek_mut(&(path.clone(), *index))
@@ -188,12 +188,12 @@ impl Store {
             self.blocks.get(key),
             Some(Held::Parts(parts)) if parts.call_for_the_whole(range.start)
         );
-        !goes_on && !is_all && !is_popular && self.allowance.take(Stake::Repeat)
+        !goes_on && !is_all && !is_popular && self.stakes.take(Stake::Repeat)
     }
 
     /// Keeps what a unit has paid for.
     pub fn keep(&mut self, key: Key, held: Held) {
-        self.allowance.on_unit_spent();
+        self.stakes.on_unit_spent();
         self.put(key, held);
     }
 
@@ -204,7 +204,7 @@ impl Store {
         self.passing.push_back((key.clone(), Arc::downgrade(&block.progress)));
         self.keep(key, Held::Whole(block));
         let most_finished =
-            if self.is_mount() { u64::MAX } else { self.allowance.losable_blocks() / 2 };
+            if self.is_mount() { u64::MAX } else { self.stakes.losable_blocks() / 2 };
         let Self { passing, blocks, claims, spill: Some(spill), .. } = self else { return };
         let mut recent = 0;
         for place in (0..passing.len()).rev() {
@@ -266,7 +266,7 @@ impl Store {
                 bytes = bytes.saturating_sub(held.weight(&key));
                 staying.push((key, held));
             } else if passes_disk_by {
-                self.allowance.on_block_lost();
+                self.stakes.on_block_lost();
             }
         }
         staying.into_iter().for_each(|(key, held)| self.put(key, held));
@@ -275,7 +275,7 @@ impl Store {
 
     fn may_drop(&mut self, (path, index, _): &Key) -> bool {
         self.claims.peek_mut(&(path.clone(), *index)).is_none_or(|claimed| {
-            claimed.is_staked = claimed.is_staked || self.allowance.take(Stake::Repeat);
+            claimed.is_staked = claimed.is_staked || self.stakes.take(Stake::Repeat);
             claimed.is_staked
         })
     }

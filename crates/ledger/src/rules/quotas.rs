@@ -217,8 +217,8 @@ impl Ledger {
     fn charged_for(&self, share: ShareId, more: usize, quota: usize) -> u64 {
         let (payer, in_force) = (self.payer(share), &self.caps.derived.in_force);
         let all = self.devices.owned[payer].capabilities + more as u64;
-        let has_allowance = self.replays_format8() && !self.replays_format5();
-        if all <= quota as u64 || !has_allowance || !self.shares[share].is_owner(payer) {
+        let spares_left_shares = self.replays_format8() && !self.replays_format5();
+        if all <= quota as u64 || !spares_left_shares || !self.shares[share].is_owner(payer) {
             return all;
         }
         let own = self.shares.owned_by(payer, 0).filter(|it| self.payer(*it) == payer);

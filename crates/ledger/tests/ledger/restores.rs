@@ -89,7 +89,7 @@ fn only_a_trusted_device_can_relay_or_appoint_a_peer_that_had_allowed_it() {
 }
 
 #[test]
-fn a_trusted_mirror_outlasts_the_allowance_under_which_it_was_appointed() {
+fn a_trusted_mirror_outlasts_the_consent_under_which_it_was_appointed() {
     let mut world = restored(&with_every_right(), "ann");
     let (peer, owners) = (name("nas"), Some(vec![name("ann")]));
     world.ok("nas", Command::SetConsent { peer, owners, consent: Consent::Denied });

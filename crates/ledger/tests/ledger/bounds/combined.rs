@@ -15,7 +15,7 @@ use super::{ENTRY, counted, delegate, for_mirrors, unchecked_world, within};
 use crate::copies::{publish, report, version};
 use crate::world::*;
 
-/// Routes have three allowances for each kind of mirror.
+/// Routes have three limits for each kind of mirror.
 const QUERY: usize = 7 * COMMAND_STEPS;
 /// These are answered from a copy: a page, one more scope, and the mirrors.
 const SURVEY: usize = 21 * COMMAND_STEPS;
@@ -55,7 +55,7 @@ fn no_entry_or_query_passes_its_bound() {
 }
 
 #[test]
-fn no_pair_of_the_hardest_scopes_passes_the_allowance_by_much() {
+fn no_pair_of_the_hardest_scopes_passes_the_limit_by_much() {
     let (scopes, mut world) = (hardest(), unchecked_world());
     for (row, parent) in scopes.iter().enumerate() {
         let parent = world.grant_scope(parent);

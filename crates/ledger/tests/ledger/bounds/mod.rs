@@ -20,7 +20,7 @@ use crate::copies::{appoint, version};
 use crate::world::*;
 use scopes::{of, stepped, tangled};
 
-/// An appointment has two allowances, and also changes the index.
+/// An appointment has two limits, and also changes the index.
 const ENTRY: usize = 3 * COMMAND_STEPS;
 
 /// The result of `work`, and what it took.
@@ -70,7 +70,7 @@ fn for_mirrors(scope: &Scope, to: &[&str]) -> Command {
 }
 
 #[test]
-fn the_largest_ordinary_delegations_are_made_within_the_allowance() {
+fn the_largest_ordinary_delegations_are_made_within_the_limit() {
     let folder = "projects/fernhollow/reel07/sequences/sq0100/shots/sh0010/renders/lighting/v012";
     let files = of(4_096, |at| format!("{folder}/beauty.{}.exr", 1_001 + 2 * at));
     let frames = |padding| of(1, |_| format!("{folder}/beauty.{padding}.exr@1001-9191x2"));
@@ -91,7 +91,7 @@ fn the_largest_ordinary_delegations_are_made_within_the_allowance() {
 }
 
 #[test]
-fn a_delegation_past_the_allowance_is_refused_by_name() {
+fn a_delegation_past_the_limit_is_refused_by_name() {
     let (mut world, [parent, child]) = (unchecked_world(), tangled());
     assert_eq!(parent.first_outside(&child), None);
     let parent = world.grant_scope(&parent);
@@ -101,7 +101,7 @@ fn a_delegation_past_the_allowance_is_refused_by_name() {
 }
 
 #[test]
-fn a_grant_for_copying_compares_each_mirror_once_and_all_within_one_allowance() {
+fn a_grant_for_copying_compares_each_mirror_once_and_all_within_one_limit() {
     let mut world = unchecked_world();
     world.ok("owner", appoint(stepped("####")));
     let (result, work) =
@@ -206,7 +206,7 @@ fn access_and_routes_find_the_same_file_under_another_pattern_and_nothing_else()
 }
 
 #[test]
-fn a_new_leader_finds_the_claimants_of_large_scopes_within_an_allowance() {
+fn a_new_leader_finds_the_claimants_of_large_scopes_within_a_limit() {
     let mut world = unchecked_world();
     let files = |folder: usize| of(1_000, |at| format!("{folder}/{at}"));
     let peers = ["p0", "p1", "p2"];
@@ -240,7 +240,7 @@ impl Earlier {
 }
 
 #[test]
-fn an_entry_of_format_5_keeps_its_result_past_the_allowance() {
+fn an_entry_of_format_5_keeps_its_result_past_the_limit() {
     let (mut earlier, [parent, child]) = (Earlier::new(), tangled());
     let Ok(Done::Issued(ids)) = earlier.ask("owner", grant(within(&parent, &["ann"]))) else {
         panic!("nothing was granted")

@@ -20,7 +20,7 @@ const SMALL_ANSWER_BYTES: usize = 2 << 10;
 
 /// For each device that is connected: its room, and how many connections it has.
 #[derive(Default)]
-pub struct Allowances(Mutex<BTreeMap<DeviceId, (Room, usize)>>);
+pub struct DeviceMemory(Mutex<BTreeMap<DeviceId, (Room, usize)>>);
 
 #[derive(Clone)]
 struct Room {
@@ -28,9 +28,9 @@ struct Room {
     unsent: Arc<AtomicUsize>,
 }
 
-/// One connection's use of its device's allowance.
-pub struct Allowance<'a> {
-    all: &'a Allowances,
+/// One connection's use of its device's room.
+pub struct MemoryUse<'a> {
+    all: &'a DeviceMemory,
     device: DeviceId,
     room: Room,
     /// This connection's part of the room's.
@@ -42,17 +42,17 @@ pub struct Allowance<'a> {
 /// A frame's bytes, until this is dropped.
 pub type Charge = OwnedSemaphorePermit;
 
-impl Allowances {
-    pub fn of(&self, device: DeviceId) -> Allowance<'_> {
+impl DeviceMemory {
+    pub fn of(&self, device: DeviceId) -> MemoryUse<'_> {
         let mut all = self.0.lock();
         let new = || Room { free: Semaphore::new(DEVICE_BYTES).into(), unsent: Arc::default() };
         let (room, users) = all.entry(device).or_insert_with(|| (new(), 0));
         *users += 1;
-        Allowance { all: self, device, room: room.clone(), unsent: 0, paid: None }
+        MemoryUse { all: self, device, room: room.clone(), unsent: 0, paid: None }
     }
 }
 
-impl Allowance<'_> {
+impl MemoryUse<'_> {
     /// The next frame, which is read only once there is room for it. Cancel-safe.
     pub async fn frame(&mut self, reader: &mut FrameReader) -> io::Result<(Bytes, Charge)> {
         if self.paid.is_none() {
@@ -75,7 +75,7 @@ impl Allowance<'_> {
     }
 }
 
-impl Drop for Allowance<'_> {
+impl Drop for MemoryUse<'_> {
     fn drop(&mut self) {
         self.set_unsent(0);
         let mut all = self.all.0.lock();
@@ -96,12 +96,12 @@ mod tests {
     #[test]
     fn a_devices_connections_share_its_room_and_take_none_of_anothers() {
         const FRAME: usize = (4 << 20) - OVERHEAD_BYTES;
-        let all = Allowances::default();
+        let all = DeviceMemory::default();
         let connect = |device| {
             let bytes = [&(FRAME as u32).to_le_bytes()[..], &vec![0; FRAME]].concat();
             (all.of(DeviceId([device; 32])), FrameReader::new(io::Cursor::new(bytes)))
         };
-        let read = |(own, reader): &mut (Allowance, FrameReader)| {
+        let read = |(own, reader): &mut (MemoryUse, FrameReader)| {
             own.frame(reader).now_or_never().map(|it| it.unwrap().1)
         };
         let mut connections = Vec::from_iter((0..17).map(|_| connect(1)));
@@ -116,9 +116,9 @@ mod tests {
 
     #[test]
     fn unsent_answers_fill_only_their_devices_room_until_they_leave_or_their_connection_ends() {
-        let all = Allowances::default();
+        let all = DeviceMemory::default();
         let [mut one, mut two, other] = [1, 1, 2].map(|device| all.of(DeviceId([device; 32])));
-        let has_room = |it: &Allowance| it.has_room_for_answer(SMALL_ANSWER_BYTES + 1);
+        let has_room = |it: &MemoryUse| it.has_room_for_answer(SMALL_ANSWER_BYTES + 1);
         one.set_unsent(DEVICE_BYTES - 1);
         assert!(has_room(&two));
         two.set_unsent(1);

@@ -42,7 +42,7 @@ pub(super) enum Guessed {
     Refused,
 }
 
-pub(super) struct Allowance {
+pub(super) struct Stakes {
     log: Option<StakeLog>,
     /// The units that the capability has had for its readers, top-ups included.
     count: u64,
@@ -59,7 +59,7 @@ pub(super) struct Allowance {
     guesses: Lru<(SharePath, u64), Guessed>,
 }
 
-impl Allowance {
+impl Stakes {
     pub fn new(log: Option<StakeLog>) -> Self {
         Self {
             log,
