@@ -8,7 +8,7 @@ use countdown_model::{Name, Refusal};
 use serde_json::json;
 
 use super::leftovers::{Leftovers, add_roles, describe_appointee};
-use super::revoke::{Fence, Report, describe};
+use super::revoke::{Report, Waiting, describe};
 use crate::context::Context;
 use crate::output::{Output, counted};
 
@@ -29,7 +29,7 @@ pub struct Remove {
     #[arg(long, value_name = "DEVICE")]
     transfer_to: Option<Name>,
     #[command(flatten)]
-    fence: Fence,
+    waiting: Waiting,
 }
 
 #[derive(clap::Args)]
@@ -55,7 +55,7 @@ impl Remove {
             client.remove_and_transfer(name.clone(), self.destroyed, heir).await?;
         self.note_transfers(name, &shares, out);
         let removed = Revoked::Holder(name.clone());
-        let mut report = self.fence.wait(client, &removed, Report::of(receipt), out).await;
+        let mut report = self.waiting.wait(client, &removed, Report::of(receipt), out).await;
         report.value["shares"] = json!(shares);
         let asked = aftermath(client, name).await.map(|(left, open)| {
             left.add_to(&mut report.value);
@@ -78,7 +78,7 @@ impl Remove {
             client.remove_team(team.clone(), self.destroyed, self.transfer_to.clone()).await?;
         self.note_transfers(team, &shares, out);
         let removed = Revoked::Holder(team.as_team()?);
-        let mut report = self.fence.wait(client, &removed, Report::of(receipt), out).await;
+        let mut report = self.waiting.wait(client, &removed, Report::of(receipt), out).await;
         report.value["devices"] = json!(devices);
         report.value["invitations_cancelled"] = json!(invitations);
         report.value["shares"] = json!(shares);

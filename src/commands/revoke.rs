@@ -35,7 +35,7 @@ pub struct Revoke {
     #[command(flatten)]
     paths: Paths,
     #[command(flatten)]
-    fence: Fence,
+    waiting: Waiting,
 }
 
 #[derive(clap::Args)]
@@ -48,7 +48,7 @@ pub struct Renew {
 }
 
 #[derive(clap::Args)]
-pub struct Fence {
+pub struct Waiting {
     /// Return only when no unit is outstanding, or else name the peers that hold them
     #[arg(long)]
     wait: bool,
@@ -79,12 +79,15 @@ impl Revoke {
         if let Some(request) = self.request {
             let (report, revoked) =
                 (Report::of(client.revoke_request(request).await?), Revoked::Request(request));
-            return self.fence.print(&client, &revoked, report, context.out).await;
+            return self.waiting.print(&client, &revoked, report, context.out).await;
         }
         let Some(name) = self.holder else {
             let cap = client.resolve(&self.cap.unwrap_or_default()).await?;
             let report = Report::of(client.revoke(cap).await?);
-            return self.fence.print(&client, &Revoked::Capability(cap), report, context.out).await;
+            return self
+                .waiting
+                .print(&client, &Revoked::Capability(cap), report, context.out)
+                .await;
         };
         let mut report = Report::of(client.revoke_holder(name.clone()).await?);
         // The revocation stands, so its receipt is printed even if this question fails.
@@ -96,7 +99,7 @@ impl Revoke {
                 format!("{name} keeps {kept} that you may not revoke; ask an administrator")
             }));
         }
-        self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
+        self.waiting.print(&client, &Revoked::Holder(name), report, context.out).await?;
         Ok(reach.map(drop)?)
     }
 
@@ -142,7 +145,7 @@ impl Revoke {
                 ..client.fence(&revoked, Duration::ZERO).await?
             };
         }
-        self.fence.print(client, &revoked, Report::of(receipt), context.out).await?;
+        self.waiting.print(client, &revoked, Report::of(receipt), context.out).await?;
         check_spaces(client, share, asked).await?;
         match lookup.verdict(share)? {
             // The grants that are still live may be those that were meant.
@@ -233,7 +236,7 @@ async fn stayed_out(client: &Client, old: CapId, new: CapId) -> Result<u64, Refu
         + freed.saturating_sub(new.units.granted))
 }
 
-impl Fence {
+impl Waiting {
     /// Prints the receipt, after the wait if one was asked for. The revocation stands either way.
     pub async fn print(
         &self,
@@ -283,15 +286,15 @@ impl Report {
     /// Fails if a wait has ended with units outstanding.
     pub fn print(self, out: Output) -> Result<()> {
         let Self { at_ack, after_wait, sending, mut value, remarks } = self;
-        let Some(fence) = after_wait else {
+        let Some(after_wait) = after_wait else {
             return out.lines(&value, [describe(&at_ack)].into_iter().chain(remarks));
         };
-        let now = fence.as_ref().unwrap_or(&at_ack);
+        let now = after_wait.as_ref().unwrap_or(&at_ack);
         value["outstanding"] = json!(now.outstanding);
         value["held_by"] = json!(now.held_by);
         let after = format!("after waiting: {} outstanding", counted(now.outstanding, "unit"));
         out.lines(&value, [describe(&at_ack), after].into_iter().chain(remarks))?;
-        match fence? {
+        match after_wait? {
             Receipt { outstanding: 0, .. } => Ok(()),
             Receipt { held_by, .. } => bail!(Refusal::Unavailable(why_held(held_by, &sending))),
         }

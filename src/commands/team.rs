@@ -5,7 +5,7 @@ use countdown_client::{Client, Revoked};
 use countdown_model::team::TeamView;
 use countdown_model::{Name, Refusal};
 
-use super::revoke::{Fence, Report};
+use super::revoke::{Report, Waiting};
 use crate::context::Context;
 use crate::input::small_count;
 use crate::output::{counted, number, table};
@@ -34,7 +34,7 @@ pub enum TeamCommand {
         #[arg(long, required_if_eq("wait", "true"))]
         remove: bool,
         #[command(flatten)]
-        fence: Fence,
+        waiting: Waiting,
     },
     /// Let a device invite to a team and remove its members. It becomes a member too
     Manager {
@@ -60,7 +60,7 @@ impl TeamCommand {
         let client = context.client()?;
         let team = match self {
             Self::List => return list(&client, context).await,
-            Self::Member { team, device, remove: true, fence } => {
+            Self::Member { team, device, remove: true, waiting } => {
                 let was_manager =
                     find(&client, &team).await.is_ok_and(|it| it.managers.contains(&device));
                 let mut report =
@@ -71,7 +71,7 @@ impl TeamCommand {
                         "{device} is no longer a manager of {team}, and its invitations have ended"
                     )
                 }));
-                return fence.print(&client, &Revoked::Holder(device), report, context.out).await;
+                return waiting.print(&client, &Revoked::Holder(device), report, context.out).await;
             }
             Self::Add { team, devices } => {
                 client.add_team(team.clone(), devices).await.and(Ok(team))

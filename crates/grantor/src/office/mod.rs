@@ -4,7 +4,7 @@
 //! through [`Office::next_entry`].
 
 mod attached;
-mod fences;
+mod floors;
 mod forwarding;
 mod intake;
 mod interval;
@@ -37,8 +37,8 @@ use crate::discard::discard;
 use crate::lanes::{KINDS, Kind, Lanes, OPEN_COMMANDS};
 use crate::stats::Counters;
 use attached::Attached;
-pub use fences::overtaken;
-use fences::{Changes, Fences};
+pub use floors::overtaken;
+use floors::{Changes, Floors};
 pub use forwarding::Forwarded;
 use forwarding::{Early, Forwarder};
 pub use outbox::{Outbox, Wakeups};
@@ -106,7 +106,7 @@ struct Tenure {
     /// Uncommitted commands, oldest first, and what they cost together.
     commands: VecDeque<Uncommitted>,
     burdens: Burdens,
-    fences: Fences,
+    floors: Floors,
     traffic: Traffic,
     out: Vec<(DeviceId, Notice)>,
 }
@@ -177,9 +177,9 @@ impl Office {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
             let (pace, sent, commands, burdens, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
-            let fences = Fences::new(position);
+            let floors = Floors::new(position);
             let tenure =
-                Tenure { allocator, position, pace, sent, commands, burdens, fences, traffic, out };
+                Tenure { allocator, position, pace, sent, commands, burdens, floors, traffic, out };
             self.hand_to(Leadership::Own(Box::new(tenure)));
         } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
@@ -226,10 +226,10 @@ impl Office {
         self.with_tenure("a command", |tenure| {
             let replaces_invitation = tenure.allocator.ledger().replaces_invitation(&command);
             let (position, changes) = (position(), Changes::of(by, &command, replaces_invitation));
-            let fence = tenure.fences.floor_for(&changes, id);
-            if id.floor < fence && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
-                // No floor will do until the fence is committed, so until then the grantor asks again.
-                if fence <= tenure.position {
+            let least = tenure.floors.floor_for(&changes, id);
+            if id.floor < least && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
+                // No floor will do until that position is committed, so until then the grantor asks again.
+                if least <= tenure.position {
                     let _ = reply.send((tenure.position, Err(overtaken())));
                 }
                 return;
@@ -239,7 +239,7 @@ impl Office {
             let (serial, result) = tenure.allocator.command(request, &mut tenure.out);
             // A removal that finds nothing to remove also counts, but not one that is denied.
             if !result.as_ref().is_err_and(|it| it.outcome() == Outcome::Denied) {
-                tenure.fences.raise(changes, position);
+                tenure.floors.raise(changes, position);
             }
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };

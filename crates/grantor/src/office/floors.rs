@@ -14,8 +14,8 @@ use countdown_model::command::{Command, RequestId};
 use countdown_model::team::TeamCommand::{self, AddManager, AddMember, DismissManager, TakeOut};
 use countdown_model::{DeviceId, Name, Position, Refusal};
 
-/// The most fences of either kind.
-const MAX_FENCES: usize = 4_096;
+/// The most floors of either kind.
+const MAX_FLOORS: usize = 4_096;
 
 /// What a command gives, ends or sets.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,7 +38,7 @@ enum Subject {
 
 /// The least floor that each command needs, under one leader.
 #[derive(Default)]
-pub struct Fences {
+pub struct Floors {
     /// The leader does not know what was done before this position.
     epoch: Position,
     /// When each subject was last ended or set.
@@ -63,12 +63,12 @@ pub struct Changes {
     replaces: bool,
 }
 
-/// The leader's result for a command behind a fence. It is not logged, and no caller sees it.
+/// The leader's result for a command whose floor is too low. It is not logged, and no caller sees it.
 pub fn overtaken() -> Refusal {
     Refusal::Overtaken
 }
 
-impl Fences {
+impl Floors {
     pub fn new(epoch: Position) -> Self {
         Self { epoch, all_ended: epoch, ..Self::default() }
     }
@@ -78,7 +78,7 @@ impl Fences {
         let request = (changes.by, id.nonce);
         let gifts = changes.ended.iter().filter_map(|it| self.last_given.get(it));
         if let Some(gift) = gifts.max().filter(|it| id.floor < **it)
-            && self.yielded.len() < MAX_FENCES
+            && self.yielded.len() < MAX_FLOORS
         {
             self.yielded.entry(request).or_insert(*gift);
         }
@@ -111,10 +111,10 @@ impl Fences {
         self.ended.extend(ended.chain(replaced).map(|it| (it, position)));
         self.last_given.extend(given.iter().map(|it| (it.clone(), position)));
         self.given.extend(given.into_iter().map(|it| ((by, it), position)));
-        if self.ended.len() > MAX_FENCES {
+        if self.ended.len() > MAX_FLOORS {
             (self.ended, self.all_ended) = (BTreeMap::new(), position);
         }
-        if self.given.len() > MAX_FENCES {
+        if self.given.len() > MAX_FLOORS {
             self.given.clear();
             self.last_given.clear();
         }
@@ -177,20 +177,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fence_holds_back_only_its_own_role_until_there_are_too_many() {
+    fn a_floor_holds_back_only_its_own_role_until_there_are_too_many() {
         let names = |n: usize| ("farm".parse().unwrap(), format!("node-{n}").parse().unwrap());
         let of = |by, command| Changes::of(DeviceId([by; 32]), &Command::Team(command), false);
         let add = |(team, device)| of(1, AddMember { team, device });
         let end = |by, (team, device)| of(by, TakeOut { team, device });
-        let mut fences = Fences::new(5);
-        fences.raise(end(2, names(0)), 10);
-        assert_eq!([0, 1].map(|n| fences.least_floor(&add(names(n)))), [10, 5]);
-        fences.raise(add(names(0)), 15);
-        assert_eq!([1, 2].map(|by| fences.least_floor(&end(by, names(0)))), [15, 5]);
+        let mut floors = Floors::new(5);
+        floors.raise(end(2, names(0)), 10);
+        assert_eq!([0, 1].map(|n| floors.least_floor(&add(names(n)))), [10, 5]);
+        floors.raise(add(names(0)), 15);
+        assert_eq!([1, 2].map(|by| floors.least_floor(&end(by, names(0)))), [15, 5]);
 
-        (1..=MAX_FENCES).for_each(|n| fences.raise(end(1, names(n)), 20));
-        assert_eq!((fences.least_floor(&add(names(0))), fences.ended.len()), (20, 0));
-        assert_eq!(fences.least_floor(&end(2, names(0))), 5, "no flood holds off an ending");
+        (1..=MAX_FLOORS).for_each(|n| floors.raise(end(1, names(n)), 20));
+        assert_eq!((floors.least_floor(&add(names(0))), floors.ended.len()), (20, 0));
+        assert_eq!(floors.least_floor(&end(2, names(0))), 5, "no flood holds off an ending");
     }
 
     #[test]
@@ -199,14 +199,14 @@ mod tests {
         let of = |by, command| Changes::of(DeviceId([by; 32]), &Command::Team(command), false);
         let add = || of(1, AddMember { team: team.clone(), device: device.clone() });
         let end = of(2, TakeOut { team: team.clone(), device: device.clone() });
-        let mut fences = Fences::new(5);
+        let mut floors = Floors::new(5);
         // The first copy comes twice, and then the sender's answer to being overtaken.
         for (added, floor, least) in [(10, 7, 10), (20, 7, 10), (30, 10, 10)] {
-            fences.raise(add(), added);
-            assert_eq!(fences.floor_for(&end, RequestId { floor, nonce: 1 }), least);
+            floors.raise(add(), added);
+            assert_eq!(floors.floor_for(&end, RequestId { floor, nonce: 1 }), least);
         }
-        assert!(fences.yielded.is_empty());
-        let flood = (0..=MAX_FENCES as u64).map(|nonce| RequestId { floor: 7, nonce });
-        assert_eq!(flood.map(|id| fences.floor_for(&end, id)).last(), Some(5));
+        assert!(floors.yielded.is_empty());
+        let flood = (0..=MAX_FLOORS as u64).map(|nonce| RequestId { floor: 7, nonce });
+        assert_eq!(flood.map(|id| floors.floor_for(&end, id)).last(), Some(5));
     }
 }
