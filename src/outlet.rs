@@ -59,8 +59,8 @@ struct Queue {
 }
 
 impl Stream {
-    /// Takes whole lines, and waits only if no thread could be started. `gap` words how many notes were dropped before these.
-    pub fn send(self, lines: Vec<u8>, gap: impl FnOnce(u64) -> String) {
+    /// Takes whole lines, and waits only if no thread could be started. `on_dropped` words how many notes were dropped before these.
+    pub fn send(self, lines: Vec<u8>, on_dropped: impl FnOnce(u64) -> String) {
         let outlet = if self == Self::Results || *IS_JOINED { &STDOUT } else { &STDERR };
         let start = || std::thread::Builder::new().spawn(|| outlet.write_forever()).is_ok();
         if !outlet.has_thread.get_or_init(start) {
@@ -75,8 +75,8 @@ impl Stream {
             (false, Self::Results) => _ = queue.fault.get_or_insert_with(unread),
             (true, _) => {
                 let dropped = std::mem::take(&mut queue.notes_dropped);
-                let gap = (dropped > 0).then(|| (Self::Notes, gap(dropped).into_bytes()));
-                for (stream, bytes) in gap.into_iter().chain([(self, lines)]) {
+                let note = (dropped > 0).then(|| (Self::Notes, on_dropped(dropped).into_bytes()));
+                for (stream, bytes) in note.into_iter().chain([(self, lines)]) {
                     queue.bytes += bytes.len();
                     queue.waiting.push_back((stream, bytes));
                 }

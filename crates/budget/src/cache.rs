@@ -270,7 +270,7 @@ impl<W> Budget<W> {
         }
         match self.exchange.hear(now, &notice) {
             Heard::Stale => return,
-            Heard::AfterGap => self.report_again(now, Lost::Notices),
+            Heard::AfterLoss => self.report_again(now, Lost::Notices),
             Heard::Next => {}
         }
         self.exchange.on_logged(now, notice.logged);

@@ -17,7 +17,7 @@ pub enum Heard {
     Stale,
     Next,
     /// Messages were lost before it, or the leader is new: every open line must be reported again.
-    AfterGap,
+    AfterLoss,
 }
 
 #[derive(Clone, Debug)]
@@ -98,13 +98,13 @@ impl Exchange {
     }
 
     /// Places a notice in the conversation. Unless it is stale, [`Self::on_logged`] must follow once
-    /// lines have been marked for any gap.
+    /// lines have been marked for any loss.
     pub fn hear(&mut self, now: Time, notice: &Notice) -> Heard {
         if notice.run != self.run || (notice.epoch, notice.serial) <= (self.epoch, self.serial) {
             return Heard::Stale;
         }
         let is_new_leader = notice.epoch > self.epoch;
-        let mut gap = is_new_leader || notice.serial > self.serial + 1;
+        let mut has_missed = is_new_leader || notice.serial > self.serial + 1;
         (self.epoch, self.serial) = (notice.epoch, notice.serial);
         self.answered = notice.answers.unwrap_or(self.answered);
         let last_pace = self.pacer.replace_pace(notice.pace);
@@ -114,9 +114,9 @@ impl Exchange {
             self.pacer.start_over();
         }
         if is_new_leader || notice.answers.is_some() {
-            gap |= self.pacer.on_answer(now, notice.answers, notice.follows);
+            has_missed |= self.pacer.on_answer(now, notice.answers, notice.follows);
         }
-        if gap { Heard::AfterGap } else { Heard::Next }
+        if has_missed { Heard::AfterLoss } else { Heard::Next }
     }
 
     /// The batches up to `logged` are committed.

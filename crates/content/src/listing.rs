@@ -212,9 +212,9 @@ impl Page<'_> {
             if !self.whole {
                 used += size_of::<Salt>();
             }
-            // A gap is made of at most two hidden subtrees of each size that fits in it.
-            let gap = position - shown.last().map_or(0, |last| last + 1);
-            let hidden = gap.min(2 * (u32::BITS - gap.leading_zeros())) as usize;
+            // A hole is made of at most two hidden subtrees of each size that fits in it.
+            let hole = position - shown.last().map_or(0, |last| last + 1);
+            let hidden = hole.min(2 * (u32::BITS - hole.leading_zeros())) as usize;
             encoded.clear();
             encoded.extend([BRANCH, ROW]);
             row.write(&mut encoded);

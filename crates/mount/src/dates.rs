@@ -47,15 +47,17 @@ impl Dates {
     /// When this device last opened a file, listed a folder or followed a link of the share.
     /// If that cannot be read, it is the time of the latest record.
     pub fn last_read(&mut self) -> Modified {
-        self.records.has_gap = false;
+        self.records.is_incomplete = false;
         let read = self.records.get(LAST_READ).map(|record| record.used);
-        Modified(read.or(self.records.has_gap.then_some(self.records.used)).unwrap_or(i64::MIN))
+        Modified(
+            read.or(self.records.is_incomplete.then_some(self.records.used)).unwrap_or(i64::MIN),
+        )
     }
 
     /// The date of `path`, which is `kind` in the version of `stamp`.
     pub fn date(&mut self, path: &SharePath, kind: &Kind, stamp: Stamp, now: Modified) -> Modified {
         let is_current = self.is_current(stamp);
-        self.records.has_gap = false;
+        self.records.is_incomplete = false;
         let before = self.records.get(name_key(path));
         let has_left =
             before.is_some_and(|it| it.content != ABSENT && self.has_left(path, it, stamp.scope));
@@ -99,7 +101,7 @@ impl Dates {
             }
         }
         // Records that cannot be read may show that it has changed.
-        if self.records.has_gap && before.is_none_or(|it| it.content != content) {
+        if self.records.is_incomplete && before.is_none_or(|it| it.content != content) {
             record.date = record.date.max(now.0);
         }
         if kind.file().is_some_and(|file| self.looks_like_opened(path, &file, record.date)) {

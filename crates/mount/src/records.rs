@@ -46,7 +46,7 @@ pub struct Records {
     /// The latest `used`, which only rises, whatever the clock does.
     pub used: i64,
     /// Set when the archive was needed and could not be read. The caller clears it.
-    pub has_gap: bool,
+    pub is_incomplete: bool,
 }
 
 impl Record {
@@ -94,7 +94,7 @@ impl Records {
         let Some(stored) = self.take_in(Index::Key, key) else {
             let last_archived = self.archive.as_ref().map(|archive| archive.last_used());
             let newer = self.by_key.get(&key).filter(|it| Some(it.used) > last_archived);
-            self.has_gap |= newer.is_none();
+            self.is_incomplete |= newer.is_none();
             return newer.copied();
         };
         stored.into_iter().for_each(|(key, record)| self.load(key, record));

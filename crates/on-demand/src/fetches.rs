@@ -266,8 +266,8 @@ impl Fetches {
         begun.chain(plan.joined).collect()
     }
 
-    /// New fetches may span a `gap` of pieces that are not lacking.
-    fn plan(&self, flights: &Flights, subject: &Subject, wanted: &Part, gap: u64) -> Plan {
+    /// New fetches may span so many `skipped` pieces that are not lacking.
+    fn plan(&self, flights: &Flights, subject: &Subject, wanted: &Part, skipped: u64) -> Plan {
         let is_safe = |sources: Sources| sources == subject.sources || sources == Sources::Upstream;
         let under_way = flights.get(&subject.key()).into_iter().flatten();
         let under_way = under_way.filter(|it| is_safe(it.sources.unwrap_or(Sources::Any)));
@@ -299,7 +299,7 @@ impl Fetches {
                 plan.joined.push(flight.clone());
             }
         }
-        plan.new.extend(runs(&lacking, gap).into_iter().map(Part::Pieces));
+        plan.new.extend(runs(&lacking, skipped).into_iter().map(Part::Pieces));
         plan
     }
 
@@ -444,12 +444,12 @@ fn touched(offset: u64, length: u32) -> Range<u64> {
     first..if length == 0 { first } else { end.div_ceil(PIECE_BYTES) }
 }
 
-/// Groups sorted pieces into runs that one fetch each can bring. A run spans gaps of at most `gap`.
-fn runs(pieces: &[u64], gap: u64) -> Vec<Range<u64>> {
+/// Groups sorted pieces into runs that one fetch each can bring. A run spans holes of at most `skipped` pieces.
+fn runs(pieces: &[u64], skipped: u64) -> Vec<Range<u64>> {
     let mut runs: Vec<Range<u64>> = Vec::new();
     for &piece in pieces {
         match runs.last_mut() {
-            Some(run) if piece - run.end <= gap && piece - run.start < REGION_PIECES => {
+            Some(run) if piece - run.end <= skipped && piece - run.start < REGION_PIECES => {
                 run.end = piece + 1;
             }
             _ => runs.push(piece..piece + 1),

@@ -157,13 +157,15 @@ impl<'a> Withdrawals<'a> {
         }
         // A still later version's time would cast doubt on every job that was running then.
         let kept = self.client.kept_versions(self.share.clone()).await?;
-        let is_at_gap = |number| number == share.untraced || number == share.untraced + 1;
-        let at_gap = kept.iter().filter(|it| it.view.is_some_and(|it| is_at_gap(it.number)));
-        let gap = at_gap.filter_map(|it| Some(it.published.as_ref()?.unix_ms)).min();
-        let gap = gap.map(|it| UNIX_EPOCH + Duration::from_millis(it));
+        let is_at_break = |number| number == share.untraced || number == share.untraced + 1;
+        let at_break = kept.iter().filter(|it| it.view.is_some_and(|it| is_at_break(it.number)));
+        let break_time = at_break.filter_map(|it| Some(it.published.as_ref()?.unix_ms)).min();
+        let break_time = break_time.map(|it| UNIX_EPOCH + Duration::from_millis(it));
         let date = |path: &SharePath| folder.join(path.as_str()).symlink_metadata()?.modified();
-        let old =
-            proposal.doubtful_if_old.iter().filter(|it| date(it).is_ok_and(|it| Some(it) <= gap));
+        let old = proposal
+            .doubtful_if_old
+            .iter()
+            .filter(|it| date(it).is_ok_and(|it| Some(it) <= break_time));
         Ok(require_no_doubt(&Vec::from_iter(old.cloned()), self.share)?)
     }
 

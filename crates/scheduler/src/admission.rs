@@ -89,7 +89,7 @@ impl Pacer {
     pub fn has_spare(&self, now: Instant) -> bool {
         self.pace
             .zip(self.earned.1)
-            .is_none_or(|(pace, at)| now >= at + gap(pace, 4 * self.lag, 16.0))
+            .is_none_or(|(pace, at)| now >= at + spacing(pace, 4 * self.lag, 16.0))
     }
 
     pub fn on_sent(&mut self, now: Instant) {
@@ -100,14 +100,14 @@ impl Pacer {
 
     fn earned_by(&self, now: Instant) -> f64 {
         let (Some(pace), (earned, Some(at))) = (self.pace, self.earned) else { return 0.0 };
-        let since = (now - at).div_duration_f64(gap(pace, self.lag, 2.0));
+        let since = (now - at).div_duration_f64(spacing(pace, self.lag, 2.0));
         CROWDED.div_duration_f64(pace).min(earned.max(-f64::from(BATCH)) + since)
     }
 }
 
 /// The time between reads. It is the fair `pace` at a lag of a [`TICK`], and at `most` so many times that.
 /// It is far shorter at less, so that what some leave unused goes to the others.
-fn gap(pace: Duration, lag: Duration, most: f64) -> Duration {
+fn spacing(pace: Duration, lag: Duration, most: f64) -> Duration {
     pace.mul_f64(lag.div_duration_f64(TICK).powi(2).min(most)).min(MAX_STALL / 2)
 }
 

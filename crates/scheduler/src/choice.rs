@@ -123,13 +123,13 @@ impl<'a, R, P> Choice<'a, R, P> {
 
     /// The best peer that has answered a message which was sent after `since`, when the read's own
     /// fell silent. If the silence comes from this machine's own link, such as a queue of long replies or
-    /// a gap in Wi-Fi, no mirror answers sooner, and no unit is spent twice.
+    /// a break in Wi-Fi, no mirror answers sooner, and no unit is spent twice.
     pub fn answering(&mut self, since: Instant) -> Option<PeerId> {
         self.first();
         let usable = self.candidates().filter(|it| self.is_usable(it)).map(|it| it.peer);
         let mut peers = Vec::from_iter(usable.take(self.silent.clamp(WITNESSES, MAX_PROBED)));
         peers.extend(self.last_resort().filter(|_| peers.is_empty()));
-        // One whose own silence has just ended may have shared the gap, and is merely first to speak.
+        // One whose own silence has just ended may have shared the break, and is merely first to speak.
         peers.retain(|it| self.pool[*it].woke_at.is_none_or(|at| self.now >= at + PING_AFTER));
         // All are probed together, so that a second silent peer adds no wait.
         peers.into_iter().find(|peer| self.pool.probe(*peer, since, self.now))

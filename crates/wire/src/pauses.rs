@@ -25,11 +25,11 @@ impl RunTime {
     /// The time since this was made, less every pause.
     pub fn elapsed(&self) -> Duration {
         let mut readings = self.0.lock();
-        let gap = readings.last.elapsed();
-        readings.last += gap;
-        match gap > RoundTrip::PAUSED_AFTER {
+        let elapsed = readings.last.elapsed();
+        readings.last += elapsed;
+        match elapsed > RoundTrip::PAUSED_AFTER {
             true => readings.was_paused = true,
-            false => readings.run += gap,
+            false => readings.run += elapsed,
         }
         readings.run
     }

@@ -43,7 +43,7 @@ enum Where {
 pub(super) struct Shelf {
     pub file: KeptFile,
     /// The offsets that are free again.
-    gaps: Mutex<Vec<u64>>,
+    vacant: Mutex<Vec<u64>>,
     end: AtomicU64,
 }
 
@@ -81,13 +81,13 @@ impl Key {
 
 impl Shelf {
     pub fn new(file: File) -> Self {
-        Self { file: KeptFile::new(file, &CLOSING), gaps: Mutex::default(), end: 0.into() }
+        Self { file: KeptFile::new(file, &CLOSING), vacant: Mutex::default(), end: 0.into() }
     }
 
     /// Writes the block that has `bytes` at `offset` of its file. It waits for the disk.
     pub fn add(self: Arc<Self>, offset: u64, bytes: &[u8]) -> io::Result<Sealed> {
-        let gap = self.gaps.lock().pop();
-        let start = gap.unwrap_or_else(|| self.end.fetch_add(BLOCK_BYTES, Relaxed));
+        let vacant = self.vacant.lock().pop();
+        let start = vacant.unwrap_or_else(|| self.end.fetch_add(BLOCK_BYTES, Relaxed));
         let tree = PieceTree::of(offset, bytes);
         let sealed = Sealed { copy: Where::Own(self.clone(), start), key: Key::of(&tree), tree };
         sealed.key.write(bytes, &self.file, start).map(|_| sealed)
@@ -126,7 +126,7 @@ impl Drop for Sealed {
     fn drop(&mut self) {
         match &self.copy {
             Where::Shared(_) => _ = OPEN.fetch_sub(1, Relaxed),
-            Where::Own(shelf, start) => shelf.gaps.lock().push(*start),
+            Where::Own(shelf, start) => shelf.vacant.lock().push(*start),
         }
     }
 }

@@ -23,7 +23,7 @@ const HARMLESS: Duration = Duration::from_millis(1);
 const FIRST_STEP: Duration = Duration::from_micros(250);
 /// A unit takes a gap or two to come back into the window. With a wider gap a fast reader would
 /// fall ever further behind, and its waiting reads would keep the leader crowded.
-const MAX_GAP: Duration = Duration::from_millis(20);
+const MAX_BATCH_GAP: Duration = Duration::from_millis(20);
 /// It leaves half of a refill's promised 200 ms to the queue itself.
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,7 +40,7 @@ pub struct Interval {
 impl Interval {
     /// What runs must leave between the batches that they send directly.
     pub fn gap(&self) -> Duration {
-        self.length.min(MAX_GAP)
+        self.length.min(MAX_BATCH_GAP)
     }
 
     /// How long a notice that answers nothing waits for the next answer's packet. In a backlog each
@@ -119,8 +119,8 @@ mod tests {
     fn a_standing_queue_widens_the_gap_and_its_end_closes_it() {
         let mut interval = Interval::default();
         play(&mut interval, 20, 40, 0);
-        assert!(interval.gap() == MAX_GAP && interval.is_costly());
-        assert!(interval.hold() > 4 * MAX_GAP && !interval.is_crowded());
+        assert!(interval.gap() == MAX_BATCH_GAP && interval.is_costly());
+        assert!(interval.hold() > 4 * MAX_BATCH_GAP && !interval.is_crowded());
         play(&mut interval, 1, CROWD as u64, 0);
         assert!(interval.is_crowded());
         play(&mut interval, 31, 0, 40);
@@ -134,7 +134,7 @@ mod tests {
             (0..2).for_each(|run| interval.sample(2 * tick + run, 100 * MS));
             interval.on_tick();
         }
-        assert!(interval.gap() == MAX_GAP && interval.is_costly());
+        assert!(interval.gap() == MAX_BATCH_GAP && interval.is_costly());
     }
 
     #[test]

@@ -68,7 +68,7 @@ pub struct EntryPacer {
 impl EntryPacer {
     /// When the next entry may leave, unless that takes a commit.
     pub fn next_at(&self, now: Instant, waiting: Waiting, is_crowded: bool) -> Option<Instant> {
-        let after_last = |gap| self.last_sent.map_or(now, |last| last + gap);
+        let after_last = |spacing| self.last_sent.map_or(now, |last| last + spacing);
         let least = if is_crowded { CROWDED } else { Duration::ZERO };
         match (waiting, self.rested_at(), self.in_flight.len()) {
             (Waiting::Nobody, ..) => {
@@ -76,10 +76,12 @@ impl EntryPacer {
                 Some(due.max(after_last(UNHURRIED)))
             }
             (Waiting::Command, _, count) if count < SLOTS + SPARE_SLOTS => Some(now),
-            (Waiting::Command, _, count) => (count < MOST_SLOTS).then(|| after_last(self.gap())),
+            (Waiting::Command, _, count) => {
+                (count < MOST_SLOTS).then(|| after_last(self.spacing()))
+            }
             (Waiting::Refills, Some(rested), count) => (count == 0).then_some(rested),
             (.., 0) if !is_crowded => Some(now),
-            (.., count) => (count < SLOTS).then(|| after_last(self.gap().max(least))),
+            (.., count) => (count < SLOTS).then(|| after_last(self.spacing().max(least))),
         }
     }
 
@@ -117,7 +119,7 @@ impl EntryPacer {
         (longest >= turnaround).then_some(self.committed_at? + turnaround.max(sync / REST))
     }
 
-    fn gap(&self) -> Duration {
+    fn spacing(&self) -> Duration {
         let commit = self.commit.smoothed();
         (commit / SLOTS as u32).max(CLOSE.min(commit / 4))
     }

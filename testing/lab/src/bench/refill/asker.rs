@@ -271,7 +271,7 @@ impl Asker {
         let now = Instant::now();
         match self.exchange.hear(now - self.started, notice) {
             Heard::Stale => return Ok(()),
-            Heard::AfterGap => self.report_again(),
+            Heard::AfterLoss => self.report_again(),
             Heard::Next => {}
         }
         self.exchange.on_logged(now - self.started, notice.logged);
