@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::CapState;
+use crate::query::caps::CapState;
 use crate::{CapId, DeviceId, Name};
 
 /// Most grants that one command names, which keeps its entry short.
