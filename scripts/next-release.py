@@ -54,7 +54,7 @@ def add_message(source: Source) -> None:
         }""",
     )
     source.before(
-        "crates/grantor/src/devices.rs",
+        "crates/grantor/src/devices/mod.rs",
         "Ok(ToGrantor::Ping) =>",
         "Ok(ToGrantor::Greeting(_)) => {}",
     )

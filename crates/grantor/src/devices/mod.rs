@@ -1,5 +1,9 @@
 //! One device's connection.
 
+mod entry;
+mod frames;
+mod rare;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::future::ready;
 use std::io;
@@ -16,9 +20,11 @@ use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use self::entry::{catch_up_with, turn_away, wait_for_replica};
+use self::frames::{decode_frame, id_of_call, too_new_for_this};
+use self::rare::{RareEvent, changes, every};
 use crate::access::Required;
 use crate::calls::Turn;
 use crate::checks::waiting::Asked;
@@ -41,8 +47,6 @@ const UNSENT_BYTES: usize = 256 << 10;
 const RUNS_PER_CONNECTION: usize = 8;
 /// An idle device still pings, so one that is silent for this long has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
-/// How long a device waits at a grantor that is held back. Most restarts are over by then.
-const HELD_BACK_WAIT: Duration = Duration::from_millis(200);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 
 /// Serves a connection that began with `Hello::Device`.
@@ -108,48 +112,6 @@ pub async fn serve(
     timeout(FAREWELL_LIMIT, writer.send(&FromGrantor::Closing(refusal))).await?
 }
 
-/// Spares a device that comes a moment too early its back-off and a second handshake. A call for the
-/// status does not wait, and its id is returned.
-async fn wait_for_replica(node: &Node, reader: &mut FrameReader) -> Option<u64> {
-    let mut phases = node.phase.subscribe();
-    tokio::select! {
-        biased;
-        _ = phases.wait_for(|phase| phase.replica.is_some()) => None,
-        Ok(ToGrantor::Call { id, call: Call::Status }) = reader.peek() => Some(id),
-        () = sleep(HELD_BACK_WAIT) => None,
-    }
-}
-
-/// A grantor that is held back gives no welcome, but answers a call for its status.
-fn turn_away(
-    node: &Node,
-    status_call: Option<u64>,
-    writer: &mut FrameWriter,
-) -> io::Result<Refusal> {
-    let status = node.status();
-    let Some(trouble) = status.trouble.clone() else { return Ok(Refusal::NoMajority) };
-    if let Some(id) = status_call {
-        writer.push(&FromGrantor::Reply { id, position: 0, result: Ok(Reply::Status(status)) })?;
-    }
-    Ok(Refusal::Unavailable(format!("{}. One says: {trouble}", Refusal::NoMajority)))
-}
-
-/// Waits until the replica has applied what the device has `seen`. Calls may have come behind the
-/// hello, and none of them is read before that.
-async fn catch_up_with(replica: &Replica, seen: Position) -> Result<(), Refusal> {
-    if *replica.core.position.borrow() < seen {
-        replica.while_in_majority(replica.catch_up().map(Ok)).await?;
-    }
-    let position = *replica.core.position.borrow();
-    if position < seen {
-        return Err(Refusal::Unavailable(format!(
-            "the group's log ends at {position}, but this device has seen {seen}: it was rolled \
-             back; bring its newest disks back, or use `countdown grantor restore`"
-        )));
-    }
-    Ok(())
-}
-
 struct Session<'a> {
     node: &'a Node,
     replica: &'a Replica,
@@ -189,17 +151,6 @@ struct Session<'a> {
 }
 
 type Answer = (Position, Result<Reply, Refusal>);
-
-/// What seldom happens to a connection.
-#[derive(Clone, Copy)]
-enum RareEvent {
-    Broken,
-    NewRoster,
-    NewLeader,
-    NewRequirement,
-    SilenceCheck,
-    StrangerCheck,
-}
 
 impl<'a> Session<'a> {
     /// Serves until there is a reason to close the connection.
@@ -526,46 +477,4 @@ impl Drop for Session<'_> {
 fn welcome(replica: &Replica) -> FromGrantor {
     let (leader, applied) = (*replica.leader.borrow(), replica.core.applied());
     FromGrantor::Welcome { roster: applied.roster.clone(), position: applied.position, leader }
-}
-
-fn every(interval: Duration, event: RareEvent) -> BoxStream<'static, RareEvent> {
-    stream::repeat(interval).then(sleep).map(move |()| event).boxed()
-}
-
-/// Gives `event` at once, and again whenever the watched value changes.
-fn changes<T: Send + Sync + 'static>(
-    mut watched: watch::Receiver<T>,
-    event: RareEvent,
-) -> BoxStream<'static, RareEvent> {
-    watched.mark_changed();
-    let next = move |mut watched: watch::Receiver<T>| async move {
-        watched.changed().await.ok().map(|()| (event, watched))
-    };
-    stream::unfold(watched, next).boxed()
-}
-
-/// The id of a call that may not decode. [`ToGrantor::Call`] is variant 0.
-fn id_of_call(frame: &[u8]) -> Option<u64> {
-    postcard::take_from_bytes(frame.strip_prefix(&[0])?).ok().map(|(id, _)| id)
-}
-
-fn too_new_for_this(release: Release) -> Refusal {
-    Refusal::Incompatible(format!(
-        "this program is too new for a grantor: it is release {release}, and release {} does not \
-         know this request; upgrade the grantors first",
-        Release::THIS
-    ))
-}
-
-fn decode_frame(frame: &[u8]) -> Result<ToGrantor, Refusal> {
-    match postcard::take_from_bytes(frame) {
-        Ok((ToGrantor::Refill(batch), _)) if batch.reports.len() > limits::BATCH_LINES => {
-            Err(Refusal::over_limit("lines in a refill batch", limits::BATCH_LINES))
-        }
-        Ok((ToGrantor::Refill(_), _)) if frame.len() > limits::BATCH_BYTES => {
-            Err(Refusal::over_limit("bytes in a refill batch", limits::BATCH_BYTES))
-        }
-        Ok((message, [])) => Ok(message),
-        _ => Err(Refusal::BadInput("a request is malformed".into())),
-    }
 }
