@@ -21,10 +21,7 @@ impl Ledger {
         peer: &Name,
         scope: &Scope,
     ) -> Result<Done, Refusal> {
-        let share = self.owned_share(call.by, share, "appoint its peers")?;
-        self.require_shared(share)?;
-        let peer = self.devices.member(peer)?;
-        self.require_not_publisher(share, peer)?;
+        let (share, peer) = self.appointable(call.by, share, peer)?;
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
@@ -40,6 +37,20 @@ impl Ledger {
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
+    }
+
+    /// The share and the peer of those names, if `by` may make the one a mirror of the other.
+    fn appointable(
+        &self,
+        by: DeviceRef,
+        share: &Name,
+        peer: &Name,
+    ) -> Result<(ShareId, DeviceRef), Refusal> {
+        let share = self.owned_share(by, share, "appoint its peers")?;
+        self.require_shared(share)?;
+        let peer = self.devices.member(peer)?;
+        self.require_not_publisher(share, peer)?;
+        Ok((share, peer))
     }
 
     /// Whether a copy stays charged to its sponsor when `by` repeats the appointment. Only an owner that
@@ -60,10 +71,7 @@ impl Ledger {
         peer: &Name,
         scope: &Scope,
     ) -> Result<Done, Refusal> {
-        let share = self.owned_share(call.by, name, "appoint its peers")?;
-        self.require_shared(share)?;
-        let peer = self.devices.member(peer)?;
-        self.require_not_publisher(share, peer)?;
+        let (share, peer) = self.appointable(call.by, name, peer)?;
         self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
         let is_repeat = self.on_demand_scope(share, peer) == Some(scope);
         self.set_on_demand(share, peer, Some(scope));

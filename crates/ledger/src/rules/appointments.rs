@@ -103,19 +103,21 @@ impl Ledger {
         if !self.devices[self.shares[share].publisher].removed {
             self.suspend_held(share, peer);
         }
-        let row = call.row(AuditAction::Dismissed);
-        self.record(Row { device: Some(peer), share: Some(share), ..row });
-        self.on_reappointed(peer, share, call.effects);
+        self.on_dismissed(call, share, peer);
     }
 
     /// Ends the on-demand appointment of `peer`, if it has one. The caller revokes its leaves.
     pub(crate) fn end_on_demand(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
         if self.on_demand_scope(share, peer).is_some() {
             self.set_on_demand(share, peer, None);
-            let row = call.row(AuditAction::Dismissed);
-            self.record(Row { device: Some(peer), share: Some(share), ..row });
-            self.on_reappointed(peer, share, call.effects);
+            self.on_dismissed(call, share, peer);
         }
+    }
+
+    fn on_dismissed(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+        let row = call.row(AuditAction::Dismissed);
+        self.record(Row { device: Some(peer), share: Some(share), ..row });
+        self.on_reappointed(peer, share, call.effects);
     }
 
     /// For a peer that has no run. Those of the shares that it publishes go too.

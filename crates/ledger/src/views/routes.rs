@@ -241,7 +241,12 @@ impl RouteTable {
     /// It never fetches, so any mirror may wait for it.
     fn publisher(&self, distance: Distance) -> Option<Mirror> {
         self.share.appointments.get(&self.share.publisher)?;
-        let (device, scope) = (&self.devices[self.share.publisher], self.terms.scope.clone());
+        self.with_folder(self.share.publisher, self.terms.scope.clone(), distance)
+    }
+
+    /// A peer that serves `scope` from the shared folder, if it is running.
+    fn with_folder(&self, peer: DeviceRef, scope: Scope, distance: Distance) -> Option<Mirror> {
+        let device = &self.devices[peer];
         let endpoint = device.endpoint(&self.relays)?;
         let (name, distance) = (device.name.clone(), distance(device.key));
         Some(Mirror { name, endpoint, scope, role: Role::Publisher, distance })
@@ -251,10 +256,7 @@ impl RouteTable {
     fn running_receivers(&self, distance: Distance) -> impl Iterator<Item = Mirror> {
         let effort = Effort::new(STEPS_PER_SEARCH);
         self.receivers.of(self.terms.share).filter_map(move |(peer, scope)| {
-            let (device, scope) = (&self.devices[peer], clip(scope, &self.terms.scope, &effort)?);
-            let endpoint = device.endpoint(&self.relays)?;
-            let (name, distance) = (device.name.clone(), distance(device.key));
-            Some(Mirror { name, endpoint, scope, role: Role::Publisher, distance })
+            self.with_folder(peer, clip(scope, &self.terms.scope, &effort)?, distance)
         })
     }
 
