@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use countdown_content::upgrade_page;
@@ -16,13 +16,14 @@ use countdown_host::errands::Errands;
 use countdown_host::{Patience, files};
 use countdown_model::{CapId, GroupId, Scope, ShareId, SharePath};
 
+use crate::timing::CACHE_WAIT;
+
 const HEADER: &[u8] = b"countdown listing 2\n";
 const HEADER_1: &[u8] = b"countdown listing 1\n";
 /// The pages of capabilities older than the latest this many are deleted.
 const MAX_CAPABILITIES: usize = 256;
 
-/// A page that takes longer is fetched again, for a unit.
-static PAGES: Patience = Patience::new(Duration::from_secs(2));
+static PAGES: Patience = Patience::new(CACHE_WAIT);
 /// The small files in the cache by which a device's processes keep in step.
 pub(crate) static ERRANDS: Errands = Errands::new();
 

@@ -19,6 +19,9 @@ pub const RESTART_WAIT: Duration = Duration::from_secs(3);
 pub const NEXT_VERSION_WAIT: Duration = Duration::from_secs(2);
 /// How long a call waits for the issuer's confirmation, as a read does at a peer.
 pub const CONFIRMATION_WAIT: Duration = Duration::from_millis(1_500);
+/// How long the cache's disk is waited for, and another process that is fetching a block into it. What
+/// takes longer is fetched again, for a unit.
+pub const CACHE_WAIT: Duration = Duration::from_secs(2);
 /// The first pause before a dial, a query for routes or the poll of a fence is repeated.
 pub const FIRST_RETRY: Duration = Duration::from_millis(5);
 /// Routes in use are refreshed at least this often, to find new mirrors.

@@ -30,10 +30,9 @@ const SHARE_OF_TIME: u32 = 10;
 const QUERIES_IN_A_VISIT: usize = 64;
 /// A visit to the state takes on no further query after this.
 const LONG_VISIT: Duration = Duration::from_micros(100);
-/// It may run this far ahead of that share, so that only a flood of queries makes any of them wait.
+/// A thread may run this far ahead of its share, so that only a flood of queries makes any of them wait.
+/// No query counts for more: one that seems to have taken longer was paused or had no core.
 const BURST: Duration = Duration::from_millis(40);
-/// What the longest query earns. One that seems to have taken longer was paused or had no core.
-const MAX_EARNED: Duration = Duration::from_millis(40);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
 
@@ -146,7 +145,7 @@ fn hold<T>(state: &RwLock<State>, work: impl FnOnce(&Ledger) -> T) -> (T, Durati
 /// Books the time for which a thread has `held` the state, and rests if it has had too much.
 async fn rest(paid_until: &mut Instant, held: Duration) {
     let now = Instant::now();
-    *paid_until = now.max(*paid_until) + (held * SHARE_OF_TIME).min(MAX_EARNED);
+    *paid_until = now.max(*paid_until) + (held * SHARE_OF_TIME).min(BURST);
     match paid_until.duration_since(now).checked_sub(BURST) {
         Some(excess) if !excess.is_zero() => sleep(excess).await,
         _ => yield_now().await,

@@ -17,6 +17,8 @@ use rustix::io::Errno;
 
 /// How long an errand is waited for. A revocation may wait as long once, and is due within a second or so.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a process that ends waits for a slow disk to take what it has learned.
+pub const LAST_WAIT: Duration = Duration::from_secs(3);
 
 /// Runs errands in order, on a thread that starts with the first. Once one is overdue, nobody waits
 /// until it has ended. An errand that is given up fails with [`io::ErrorKind::TimedOut`].

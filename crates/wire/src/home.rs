@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use countdown_host::errands::Errands;
+use countdown_host::errands::{Errands, LAST_WAIT};
 use countdown_host::files;
 use countdown_link::Distances;
 use countdown_model::distance::Millis;
@@ -30,8 +30,6 @@ const DISTANCES_FILE: &str = "distances.json";
 /// A grantor that was far, or only down, is tried again after this long.
 const DISTANCES_LAST: Duration = Duration::from_secs(3_600);
 const NAMES_FILE: &str = "names.json";
-/// How long a process that ends waits for a slow disk to take what its links have learned.
-const LAST_WAIT: Duration = Duration::from_secs(3);
 
 /// What links keep in a home. They carry refills and revocations, which must not stop with its disk.
 static ERRANDS: Errands = Errands::new();

@@ -39,15 +39,14 @@ use super::purge::{BLOCKS, ReaderNumber, TALLY, blocks_in};
 use super::sealed::{CLOSING, Key, Sealed};
 use super::spill::SPARE_BYTES;
 use crate::BLOCK_BYTES;
+use crate::timing::CACHE_WAIT;
 
 /// A shorter block costs less to fetch than to share.
 pub(super) const MIN_SHARED_BYTES: u64 = 32 << 10;
 /// Files count in multiples of this, which bounds their number.
 const WEIGHT_BYTES: u64 = 128 << 10;
-/// How long the disk is waited for, and another process that is fetching the same block.
-const PATIENCE: Duration = Duration::from_secs(2);
 
-static DISK: Patience = Patience::new(PATIENCE);
+static DISK: Patience = Patience::new(CACHE_WAIT);
 
 /// Follows a block in its file: the tags of its content and of its version, and its checksum.
 const TRAILER_BYTES: usize = 2 * size_of::<Tag>() + size_of::<u32>();
@@ -116,7 +115,7 @@ impl DeviceCache {
     /// in the same version will do.
     pub async fn find(self: &Arc<Self>, place: Place, entry: Option<FileEntry>) -> Found {
         let began = Instant::now();
-        while began.elapsed() < PATIENCE && !self.has_lied.load(Relaxed) {
+        while began.elapsed() < CACHE_WAIT && !self.has_lied.load(Relaxed) {
             let cache = self.clone();
             match DISK.run(move || cache.look(place, entry)).await {
                 Ok(Some(found)) => return found,

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
 use countdown_client::Modified;
-use countdown_host::errands::Errands;
+use countdown_host::errands::{Errands, LAST_WAIT};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -25,8 +25,6 @@ use folder::{Contents, FULL_LOG};
 use log::{Log, Mark};
 use table::Table;
 
-/// How long a mount that ends waits for a slow disk.
-const LAST_WAIT: Duration = Duration::from_secs(3);
 /// Ended logs with this many records are quicker to fold than to load. Earlier releases left such logs.
 const LONG_LOGS: usize = 1 << 17;
 
