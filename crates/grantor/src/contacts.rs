@@ -169,7 +169,9 @@ mod tests {
             drop(first.visit(DeviceId([1; 32]), Release::THIS));
             NOW.set(100);
             let [second, third] = [(); 2].map(|()| ContactBook::new(|| NOW.get()));
-            has_lapse.then(|| second.note_lapse());
+            if has_lapse {
+                second.note_lapse();
+            }
             second.load(&first.store(is_last, |_| true));
             third.load(&second.store(true, |_| true));
             NOW.set(110);

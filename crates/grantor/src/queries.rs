@@ -83,7 +83,9 @@ impl Queries {
             if let Some((by, ((table, path, breadth), reply))) = self.searches.pop() {
                 let tells_depot = breadth == Breadth::First && table.may_refill_early;
                 let routes = table.routes_by(&path, breadth, &self.distances.from(by));
-                tells_depot.then(|| self.arrivals.expect(&routes));
+                if tells_depot {
+                    self.arrivals.expect(&routes);
+                }
                 let _ = reply.send(Ok(Answer::Routes(routes)));
             }
             yield_now().await;

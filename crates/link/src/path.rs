@@ -73,7 +73,9 @@ impl Path {
     /// Work has `waited` here so long. Pings thin out as that grows, so that a slow grantor gets few.
     pub fn on_pong(&mut self, now: Instant, waited: Duration, in_majority: bool, in_step: bool) {
         self.liveness.end_ping(now);
-        self.owed_checks.take_if(|_| in_majority);
+        if in_majority {
+            self.owed_checks = None;
+        }
         self.excused_until = now + waited / 2;
         (self.in_majority, self.in_step) = (in_majority, in_step);
     }

@@ -260,7 +260,9 @@ impl<'a> Session<'a> {
         let replica = self.replica;
         match decode_frame(&frame) {
             Ok(ToGrantor::Ping) => {
-                (self.is_seated || !self.follows.is_empty()).then(|| self.slot.on_work());
+                if self.is_seated || !self.follows.is_empty() {
+                    self.slot.on_work();
+                }
                 let (in_majority, in_step) = (replica.in_majority(), replica.is_in_step());
                 let leader = *replica.leader.borrow();
                 if self.told_majority.is_some() {

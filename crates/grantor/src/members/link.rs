@@ -223,7 +223,7 @@ impl Driver {
                             if let Some((reply, _place)) = waiting.remove(&id) { let _ = reply.send(response); }
                         }
                     }
-                    owed_since.take_if(|_| waiting.is_empty());
+                    if waiting.is_empty() { owed_since = None; }
                 }
                 replacement = &mut redial, if !redial.is_terminated() => return Ok(Some(replacement)),
                 () = &mut timer => {}
@@ -251,7 +251,9 @@ impl Driver {
                 timer.as_mut().reset(due);
             }
             let silent = liveness.is_silent();
-            timed_ping.take_if(|_| silent);
+            if silent {
+                timed_ping = None;
+            }
             *self.shared.round_trip.lock() = (!silent).then_some(*pings);
             if silent == redial.is_terminated() {
                 let dial = silent.then(|| self.route.clone().dial_until_connected().fuse());

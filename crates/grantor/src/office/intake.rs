@@ -24,7 +24,9 @@ impl Office {
                 .push_back(Waiting { delivery: Arc::downgrade(&delivery), decided: sender });
             let is_unnoticed = !queue.is_busy;
             drop(queue);
-            is_unnoticed.then(|| self.intake.ready.notify_one());
+            if is_unnoticed {
+                self.intake.ready.notify_one();
+            }
             return Some(Queued { _delivery: delivery, decided });
         }
         queue.is_busy = true;
@@ -34,7 +36,9 @@ impl Office {
         queue.is_busy = false;
         let others_wait = !queue.waiting.is_empty();
         drop(queue);
-        others_wait.then(|| self.intake.ready.notify_one());
+        if others_wait {
+            self.intake.ready.notify_one();
+        }
         None
     }
 

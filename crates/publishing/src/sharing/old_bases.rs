@@ -44,7 +44,9 @@ pub(super) fn import(
             rows
         }
     };
-    head.equals.take_if(|_| rows.is_none());
+    if rows.is_none() {
+        head.equals = None;
+    }
     head.is_main |= head.equals.is_some();
     rows
 }

@@ -334,7 +334,9 @@ impl Proposal {
             head.outdated_texts.clone_from(&self.outdated_texts);
             (head.reset_at, head.unmarked_before) = (self.reset_at, Some(self.unmarked_before));
             head.place = self.folder.0.as_os_str().as_bytes().into();
-            head.equals.take_if(|_| !self.was_in_step);
+            if !self.was_in_step {
+                head.equals = None;
+            }
         })
     }
 

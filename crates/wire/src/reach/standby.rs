@@ -139,7 +139,7 @@ impl Standby {
                     // A leg from an old address is dead, and tells callers of the wrong LAN.
                     let has_moved = std::mem::replace(&mut addresses, interfaces::addresses()) != addresses;
                     for post in &mut posts {
-                        post.kept.take_if(|_| has_moved);
+                        if has_moved { post.kept = None; }
                         post.redial_at = Instant::now();
                     }
                     shared.network_changed.notify_waiters();
@@ -198,7 +198,9 @@ fn ask(group: &Group) -> BoxFuture<'_, Option<Vec<Endpoint>>> {
 impl Shared {
     fn is_read(&self) -> bool {
         let is_read = Arc::strong_count(&self.in_use) > 1;
-        is_read.then(|| self.note_reader());
+        if is_read {
+            self.note_reader();
+        }
         is_read
     }
 
