@@ -1,7 +1,9 @@
 //! Answers a query for routes: which few peers a capability should read from.
 
+mod clipping;
+
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet};
+use std::collections::{BinaryHeap, HashSet};
 use std::hash::BuildHasher;
 use std::iter::from_fn;
 
@@ -21,10 +23,11 @@ use countdown_model::limits::{SCOPE_ITEMS, WINDOW};
 use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, DeviceId, Effort, Frames, Name, Refusal, Scope, SharePath};
+use countdown_model::{CapId, DeviceId, Effort, Name, Refusal, Scope, SharePath};
 use countdown_tables::DeviceRef;
 use foldhash::quality::FixedState;
 
+use self::clipping::{STEPS_PER_SEARCH, ScopeClipper, clip};
 use crate::state::Ledger;
 
 /// The full copies that are usually named for one folder, file or frame range, besides the publisher.
@@ -48,8 +51,6 @@ const PEERS_PER_ANSWER: usize = 512;
 const ITEMS_PER_ANSWER: usize = 4 * SCOPE_ITEMS;
 /// A smaller count is often exact, and could not spare what a peer's crash would forfeit.
 const AMPLE_READS: u64 = 4 * WINDOW;
-/// Most steps for each part of one answer, during which other queries wait.
-const STEPS_PER_SEARCH: usize = 1 << 22;
 
 /// All that one capability's routes depend on. It takes little to copy and shares no page that
 /// refills change, so the ledger can move on while the routes are worked out.
@@ -80,24 +81,6 @@ pub struct RouteTable {
 
 /// Gives a peer's distance from the device that asks.
 type Distance<'a> = &'a dyn Fn(DeviceId) -> Bounds;
-
-/// A path or else a frame range, and the peers that are appointed to it, in order.
-type Holders = (Result<SharePath, Frames>, Peers);
-
-/// Clips appointments to one capability's scope.
-///
-/// A job names a few shots and a mirror holds hundreds, so comparing the two lists for each mirror
-/// would be most of an answer's work. The index already says who holds the few items that matter.
-struct ScopeClipper<'a> {
-    allowed: &'a Scope,
-    /// Every item that may meet `allowed`, unless there are more than the bits of a key below.
-    items: Option<Vec<Holders>>,
-    /// A bit for each of those that lies within `allowed`, and so needs no clipping.
-    within: u128,
-    /// By which of the items a peer holds.
-    clipped: HashMap<u128, Option<Scope>, FixedState>,
-    effort: Effort,
-}
 
 impl Ledger {
     /// The table of a capability that `by` or its team holds, or that it may fetch for.
@@ -452,63 +435,4 @@ impl Pool<'_> {
         let mut heap = BinaryHeap::from_iter(peers.into_iter().map(rank));
         from_fn(move || heap.pop().map(|Reverse((.., peer))| peer))
     }
-}
-
-impl<'a> ScopeClipper<'a> {
-    fn new(allowed: &'a Scope, items: Option<&[(&Item, &Peers)]>) -> Self {
-        let holders = |((at, range), peers): (&Item, &Peers)| {
-            let item = match range {
-                Some(range) => Err(range.clone()),
-                None => Ok(SharePath::canonical(at).ok()?),
-            };
-            Some((item, peers.clone()))
-        };
-        let distinct = items.map(|all| BTreeMap::from_iter(all.iter().copied()));
-        let items = distinct.map(|all| Vec::from_iter(all.into_iter().filter_map(holders)));
-        let effort = Effort::new(STEPS_PER_SEARCH);
-        let is_within = |(bit, (item, _)): (usize, &Holders)| {
-            u128::from(item.as_ref().is_ok_and(|it| allowed.covers_counting(it, &effort))) << bit
-        };
-        let within = items.iter().flatten().enumerate().map(is_within).sum();
-        Self { allowed, items, within, clipped: HashMap::default(), effort }
-    }
-
-    fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
-        let Self { allowed, items, within, clipped, effort } = self;
-        if allowed.paths().first().is_some_and(SharePath::is_root) {
-            return Some(appointed().clone());
-        }
-        let Some(items) = items else { return clip(appointed(), allowed, effort) };
-        let holds = |(bit, (_, peers)): (usize, &Holders)| {
-            u128::from(peers.binary_search(&peer).is_ok()) << bit
-        };
-        let key: u128 = items.iter().enumerate().map(holds).sum();
-        let narrowed = || {
-            let (mut paths, mut frames) = (Vec::new(), Vec::new());
-            for (_, (item, _)) in items.iter().enumerate().filter(|(bit, _)| key >> bit & 1 == 1) {
-                match item {
-                    Ok(path) => paths.push(path.clone()),
-                    Err(range) => frames.push(range.clone()),
-                }
-            }
-            let own = Scope::new(paths, frames).ok()?;
-            if key & !*within == 0 { Some(own) } else { clip(&own, allowed, effort) }
-        };
-        clipped.entry(key).or_insert_with(narrowed).clone()
-    }
-}
-
-/// What both scopes cover, if anything. Once `effort` is spent it is all that is allowed, and the
-/// client learns the rest by asking.
-fn clip(appointed: &Scope, allowed: &Scope, effort: &Effort) -> Option<Scope> {
-    let common = match appointed.includes_within(allowed, effort) {
-        Ok(false) => appointed.common_within(allowed, effort).ok(),
-        _ => None,
-    };
-    let Some((paths, frames)) = common else { return Some(allowed.clone()) };
-    if paths.is_empty() && frames.is_empty() {
-        return None;
-    }
-    // If the common part takes too many items to spell, the client learns the rest by asking.
-    Some(Scope::new(paths, frames).unwrap_or_else(|_| allowed.clone()))
 }
