@@ -1,34 +1,31 @@
 //! `get`: downloads a version, or keeps a copy current.
 
+mod report;
+mod watch;
+
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
-use countdown_client::{
-    Capability, Client, Existing, Extras, Inventory, KeptCopy, Progress, Updated,
-};
+use countdown_client::{Capability, Client, Existing, Extras, Inventory, KeptCopy};
 use countdown_content::RECORD_FOLDER;
-use countdown_model::{Backoff, Outcome, Refusal, Scope, SharePath, escape};
+use countdown_model::{Outcome, Refusal, Scope, SharePath, escape};
 use countdown_publishing::Record;
-use futures::FutureExt;
-use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::scope::{Compare, Contents};
-use super::served;
-use super::served::{resolved, way_from};
+use self::report::{complete, downloading, note_absent, summary};
+use self::watch::{RETRY, is_final, keep_current};
+use crate::commands::scope::{Compare, Contents};
+use crate::commands::served;
+use crate::commands::served::{resolved, way_from};
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::input::{Paths, Selection, shown};
 use crate::lifetime::Lifetime;
-use crate::output::{Output, counted};
-
-/// How long `--watch` waits to try again after a failure, unless a version comes first.
-const RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+use crate::output::counted;
 
 #[derive(clap::Args)]
 pub struct Get {
@@ -69,7 +66,7 @@ impl Get {
             inventory.unlisted.clone().map_or(Ok(()), Err)?;
             let doomed = if self.delete { copy.doomed(&capability).await? } else { Vec::new() };
             doomed.iter().for_each(|it| out.note(format_args!("would delete `{}`", escape(it))));
-            return super::issue::print_plan(inventory.measure(), inventory.reads(), out);
+            return crate::commands::issue::print_plan(inventory.measure(), inventory.reads(), out);
         }
 
         let (stop, mut originals) = (stop_signal()?, Vec::new());
@@ -129,7 +126,7 @@ impl Get {
         Ok(missing.map(|it| it.as_str().into()).collect())
     }
 
-    /// Like [`watch`], its start waits out whatever is not the fault of its command or capability.
+    /// Like [`keep_current`], its start waits out whatever is not the fault of its command or capability.
     async fn watch(&self, context: &Context, asked: &Selection) -> Result<()> {
         let (lifetime, mut backoff) = (Lifetime::begin(&context.home)?, RETRY);
         let start = async {
@@ -152,7 +149,7 @@ impl Get {
             started = start => started?,
         };
         let lifetime = lifetime.while_new_enough_for(client.group());
-        watch(copy, &self.dest, version, lifetime.over(), context.out).await?;
+        keep_current(copy, &self.dest, version, lifetime.over(), context.out).await?;
         lifetime.outcome()
     }
 
@@ -311,159 +308,5 @@ impl Get {
             )));
         }
         Ok(())
-    }
-}
-
-/// Tells what a run did to the destination's files, also if it failed, and fails unless the copy is whole.
-fn complete(
-    updated: Result<Updated, Refusal>,
-    copy: &mut KeptCopy,
-    has_adopted: bool,
-    out: Output,
-) -> Result<Updated, Refusal> {
-    let (deleted, kept, spared, failure) = match &updated {
-        Ok(done) => (
-            done.deleted.clone(),
-            done.kept.clone(),
-            done.spared.clone(),
-            done.shortfall.check().err(),
-        ),
-        Err(refusal) => {
-            let changes = copy.take_changes();
-            (changes.deleted, changes.kept, changes.spared, Some(refusal.clone()))
-        }
-    };
-    for kept in &kept {
-        let (path, kept_as) = (escape(&kept.path), escape(&kept.kept_as));
-        let whose = if kept.may_be_another_shares { "another share's" } else { "your own" };
-        out.note(format_args!("`{path}` may have been {whose}, so it is kept as `{kept_as}`"));
-    }
-    let in_doubt = kept.iter().filter(|it| it.may_be_another_shares).count() as u64;
-    let failure = failure.or((in_doubt > 0).then(|| {
-        Refusal::BadInput(format!(
-            "{} renamed and not deleted, since nothing says which share an earlier release fetched them \
-             from; delete those that have left this share, and rename the others back",
-            counted(in_doubt, "file")
-        ))
-    }));
-    if let Some(path) = spared.first() {
-        out.note(format_args!(
-            "{} stayed as before, such as `{}`, which this device serves in another share or a \
-             granted version; to give them up, add --replace",
-            counted(spared.len() as u64, "file"),
-            escape(path)
-        ));
-    }
-    if let Some(refusal) = failure {
-        deleted.iter().for_each(|path| out.note(format_args!("deleted `{}`", escape(path))));
-        return Err(refusal);
-    }
-    let updated = updated?;
-    let why = |way_out| match has_adopted {
-        true => "they are another user's, who must change them".into(),
-        false => format!("get is not known to have left them so; {way_out}"),
-    };
-    if let Some(path) = updated.left.first() {
-        let why = why("if it did, run it once with --delete --adopt");
-        out.note(format_args!(
-            "{} left the share, such as `{}`. They stay, as {why}",
-            counted(updated.left.len() as u64, "name"),
-            escape(path)
-        ));
-    }
-    if let Some(path) = updated.untouched.first() {
-        let why = why("to set them, run it once with --adopt");
-        out.note(format_args!(
-            "{} had the share's bytes with another time or mode, such as `{}`. Those stay, as {why}",
-            counted(updated.untouched.len() as u64, "file"),
-            escape(path)
-        ));
-    }
-    for path in &updated.reset {
-        out.note(format_args!(
-            "`{}` now has the share's executable bit; if the other was your own, run chmod again",
-            escape(path)
-        ));
-    }
-    if let Some(why) = &updated.unrecorded {
-        out.note(format_args!("{why}; a later --delete or --watch will need --adopt first"));
-    }
-    if let Some(why) = &updated.base_failure {
-        out.note(format_args!(
-            "`{RECORD_FOLDER}` in the destination cannot be written: {why}; mend that and run get again before you edit and share this copy"
-        ));
-    }
-    Ok(updated)
-}
-
-/// Whether a watch that meets `error` at its start was refused, or given something wrong.
-fn is_final(error: &anyhow::Error) -> bool {
-    let outcome = error.downcast_ref().map(Refusal::outcome);
-    matches!(outcome, Some(Outcome::Denied | Outcome::BadInput | Outcome::NotFound))
-}
-
-/// Ends well when it is stopped, and otherwise only at a failure that waiting cannot mend.
-async fn watch(
-    mut copy: KeptCopy,
-    dest: &Path,
-    mut version: Capability,
-    stop: impl Future<Output = ()>,
-    out: Output,
-) -> Result<()> {
-    let (stop, mut backoff, mut absent) = (stop.shared(), RETRY, Vec::new());
-    loop {
-        let number = version.version().unwrap_or_default();
-        let adopts = copy.is_adopting();
-        let updated = copy.update(&version, downloading(out), stop.clone()).await;
-        let retry = match complete(updated, &mut copy, adopts, out) {
-            Err(_) if stop.peek().is_some() => return Ok(()),
-            Err(refusal) if refusal.outcome() == Outcome::Denied => bail!(refusal),
-            // Once there is a folder, the trouble is at some name in it, and the user can mend that.
-            Err(refusal) if refusal.outcome() == Outcome::BadInput && !dest.is_dir() => {
-                bail!(refusal)
-            }
-            Ok(updated) => {
-                let newly_absent =
-                    updated.shortfall.absent.iter().filter(|it| !absent.contains(*it));
-                newly_absent.for_each(|item| note_absent(item, out));
-                let mut value = json!(updated);
-                value["version"] = number.into();
-                out.result(&value, format_args!("version {number}: {}", summary(&updated)))?;
-                absent = updated.shortfall.absent;
-                backoff.reset();
-                None
-            }
-            Err(refusal) => {
-                out.note(format_args!("version {number} is not complete yet: {refusal}"));
-                Some(backoff.next_delay())
-            }
-        };
-        tokio::select! {
-            biased;
-            () = stop.clone() => return Ok(()),
-            newer = version.newer() => version = newer?,
-            () = sleep(retry.unwrap_or_default()), if retry.is_some() => {}
-        }
-    }
-}
-
-fn note_absent(item: &str, out: Output) {
-    out.note(format_args!("`{item}` is granted, but is not in this version; any copy of it stays"));
-}
-
-fn downloading(out: Output) -> impl FnMut(&Progress) {
-    let bar = out.progress("downloading");
-    move |so_far| {
-        bar.set_length(so_far.bytes);
-        bar.set_position(so_far.bytes_done);
-    }
-}
-
-fn summary(Updated { progress, deleted, .. }: &Updated) -> String {
-    let (files, bytes) = (counted(progress.files, "file"), HumanBytes(progress.bytes));
-    let fetched = format!("{files}, {bytes}; fetched {}", HumanBytes(progress.bytes_fetched));
-    match deleted.len() as u64 {
-        0 => fetched,
-        names => format!("{fetched}; deleted {}", counted(names, "name")),
     }
 }
