@@ -51,7 +51,26 @@ A watch still reports "no trouble" as an empty reason. That is stored, and no wo
 
 | Word | Keeps the meaning | Renamed |
 |---|---|---|
-| Allowance | A line's part of the window | A mirror's `DiskLimit`, a link's `amount_left`, the ledger's `allowed_owners` |
-| Gap | Between a peer's batches | The `interval` between beacons, a `lapse` in the record of contacts, a `Doubt` about a sequence, a version's `omissions` |
+| Home | A device's folder | A leaf's *depots*, and the grantor's `Arrivals` |
+| Allowance | A line's part of the window | A reader's `Stakes`, a grantor's `DeviceMemory`, a comparison's `limit`, a mirror's `DiskLimit`, a link's `amount_left`, the ledger's `allowed_owners` |
+| Fence | Of a revocation | The `Floors` that hold back late commands |
+| Gap | The wait that grantors ask of peers, between batches or checks | The `spacing` of entries, the `interval` between beacons, a `lapse` in the record of contacts, a `Doubt` about a sequence, a version's `omissions` |
 
-These were left, as their files were being changed: a leaf's homes, the grantor's `Homes`, `Allowances` and `Fences`, the gap between checks, and the read-ahead's `Allowance`.
+Older entries keep the old words. For a leaf's peer, "anchor" was the first thought, but the watch and the portal's page use that already.
+
+What users and their programs read has not changed: `Options::homes`, `Client::fence`, both metrics of the gap, and the gaps in a sequence or a read log. Two messages keep the name `homes` for `serde`, because the recorded bytes of a message are derived from its names. Recording them again would have hidden a real change.
+
+## Long files
+
+A file was split where it had several jobs, and never for its length alone. `counts.rs` has 580 lines and stays whole: its private fields are the proof that no other code changes a count.
+
+## Repeats
+
+A search for runs of six equal lines found 637 pairs. We read the 125 that it does not rate as boilerplate, and searched the product again for runs of three, without signatures. Few of them were a rule written twice.
+
+| Repeat | Outcome |
+|---|---|
+| The checks of an appointment, the end of one, and the route to a shared folder | Each is written once |
+| `crates/upgrade` beside the ledger | Stays. It is frozen, so that format 2 replays as it did |
+| Signatures of `Source` and `Network`, lists of fields, and runs of constants | Stay. They hold no rule |
+| The first steps of tests, mostly of restores | Stay, so that each story reads by itself |

@@ -1,4 +1,4 @@
-//! Whose each share on this device is.
+//! Records which group and owner each stored share belongs to.
 //!
 //! A device files a share's bytes under its name and its number. A restored group has forgotten the
 //! shares made after its backup, and gives those names and numbers to whoever asks first. That
