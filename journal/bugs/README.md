@@ -62,7 +62,6 @@ Those are model-labelled.
 ### On-demand mirrors
 
 - [Cold on-demand mirrors cannot carry a load that warm ones do](cold-mirrors-fill-their-processors.md)
-- [Now and then one job falls behind for seconds after a third of the mirrors die](one-job-starves-after-mirrors-die.md)
 - [A short read waits for a mirror's slow fetch](short-read-waits-for-slow-fetch.md)
 - [The publisher sends a file twice beside a mirror that stalls](stalled-mirror-fetches-twice.md)
 
@@ -794,6 +793,7 @@ Those are model-labelled.
 - [After the grantors moved, an on-demand mirror never fetched for a new share](moved-on-demand.md)
 - [Reads that an on-demand mirror sent away were charged twice](moved-reads-pay-twice.md)
 - [A holder can flush a cache by delegating to itself](new-leaves-flush-a-cache.md)
+- [Now and then one job falls behind for seconds after a third of the mirrors die](one-job-starves-after-mirrors-die.md)
 - [A mirror reads ahead for a holder that gives up its misses](read-ahead-for-a-holder-that-gives-up.md)
 - [An on-demand mirror charged for misses that nobody had given up](refused-misses-are-charged.md)
 - [An on-demand mirror never fetched again after its source came back without proof](restarted-source-stops-a-mirror.md)

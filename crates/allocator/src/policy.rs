@@ -150,11 +150,14 @@ pub fn room(Ask { window, held, need, lines, rivals, .. }: Ask, leftover: bool) 
 /// `largest` tells that for an allowance. A line that would get no more than that gets a plain grant.
 pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -> Option<Reserve> {
     let allowance = ask.allowance();
-    let target = recent.min(largest(allowance)).min(held + ask.surplus / 2);
+    let is_narrow = allowance * 3 >= ask.held * 4;
+    // Only a grant carries an allowance, so a full reserve takes one more unit for it.
+    let wanted = if is_narrow && recent > allowance { recent.max(held + 1) } else { recent };
+    let target = wanted.min(largest(allowance)).min(held + ask.surplus / 2);
     let units = target.saturating_sub(held);
     // A line with a reserve is never parked, so nothing would recall the rest of its share.
     let has_room = allowance * 4 >= ask.share.unwrap_or(RESTING);
-    let is_due = ask.need > 0 || units * 4 >= target || allowance * 3 >= ask.held * 4;
+    let is_due = ask.need > 0 || units * 4 >= target || is_narrow;
     (target > allowance && units >= ask.need.max(1) && has_room && is_due && trim(ask).is_none())
         .then_some(Reserve { units, allowance })
 }

@@ -43,6 +43,8 @@ const RENEW_AT: u64 = 3;
 const CHANGE_OF_LEADER: Duration = Duration::from_millis(250);
 /// But no earlier than this, or a slow log would get ever more reports.
 const MAX_LAST_PART: Duration = Duration::from_millis(375);
+/// How often a line whose reads wait behind a narrow allowance asks for a wider one.
+const ASK_TO_WIDEN: Duration = Duration::from_millis(100);
 /// One of several depots asks for the window's last units once one read in this many needs them.
 /// Until then they are kept, in case all depots fall silent.
 const PRESSED_AT: u16 = 16;
@@ -430,7 +432,7 @@ impl<W> Line<W> {
             None
         } else if totals.held() == reserve {
             Some(Urgency::None)
-        } else if self.account.free() <= last {
+        } else if self.account.free() <= last || self.is_held_back(now) {
             Some(Urgency::Soon)
         } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
@@ -439,6 +441,14 @@ impl<W> Line<W> {
         } else {
             Some(Urgency::None)
         }
+    }
+
+    /// Whether reads wait behind an allowance that was cut short by other lines. Those may have gone
+    /// since, and the leader widens it only in answer to a report.
+    fn is_held_back(&self, now: Time) -> bool {
+        !self.waiters.is_empty()
+            && self.account.allowance() < self.even_part()
+            && now >= self.told.at + ASK_TO_WIDEN
     }
 
     /// A mirror has a leaf for each source, so no other line waits for this one's units. It need not

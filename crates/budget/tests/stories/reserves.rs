@@ -320,6 +320,22 @@ fn a_top_up_that_is_taken_back_takes_its_reserve_along_and_the_rest_is_read() {
     }
 }
 
+/// See `journal/bugs/one-job-starves-after-mirrors-die.md`.
+#[test]
+fn a_depot_whose_allowance_was_cut_short_has_a_wider_one_soon_after_the_window_is_free() {
+    for reads in (0..8).map(|it| 25 + 25 * it) {
+        let mut world = steady(COUNT);
+        world.one_way = 10 * MS;
+        world.peers[0].budget.set_depots(world.now, world.leaf, 8);
+        world.stream(0, 500, reads);
+        assert_eq!(world.peers[0].budget.in_windows(), 6);
+        world.peers[0].budget.set_depots(world.now, world.leaf, 3);
+        world.stream(0, 500, 100);
+        let allowance = world.peers[0].budget.in_windows();
+        assert!(allowance >= 16, "{allowance} after {reads} reads");
+    }
+}
+
 #[test]
 fn depots_get_their_reserves_back_after_a_recall_though_the_log_is_slow() {
     for commit in [20, 60, 170, 250] {
