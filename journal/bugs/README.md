@@ -75,7 +75,6 @@ Those are model-labelled.
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
 - [A crash lost the last second of the read log](crash-loses-read-log.md)
-- [`show` lags behind the fetches at a source with many mirrors](many-mirrors-fetches-lag.md)
 
 ### The client, and its choice of a peer
 
@@ -869,6 +868,7 @@ Those are model-labelled.
 - [One huge folder was loaded again for each read](huge-folder-reloads.md)
 - [One share whose disk hangs stops a peer's other shares](hung-share-stops-the-others.md)
 - [A peer that restarts with its grantors serves 3 s late](joint-restart-fails-a-read.md)
+- [`show` lags behind the fetches at a source with many mirrors](many-mirrors-fetches-lag.md)
 - [A peer whose task had died would have looked healthy](peer-ignores-dead-task.md)
 - [Jobs that were pinned to different versions killed their peer](pinned-versions-kill-peer.md)
 - [A save that was not yet shared was called corrupt](r22-replaced-called-corrupt.md)

@@ -1,6 +1,6 @@
 # `show` lags behind the fetches at a source with many mirrors
 
-Area: serving. State: open.
+Area: serving. State: fixed.
 
 ## Found by
 
@@ -14,9 +14,9 @@ Over 32 mirrors fetch from one source. Their fetches appear as served only when 
 
 Such a line does not report each second.
 
-## Why it stays
+## Why not each second
 
-A figure that is a second old takes a report each second for each pair of mirror and source. In a fleet of 1,000 peers that is hundreds for each source, and most of the leader's work. The present 32 are the likely cause of [a rise in refills](../what-trust-cost.md). Spreading 32 reports a second over all of a source's lines would load the leader and still lag. A fix is possible, if `show` asked every source for its totals. That was not built.
+A figure that is a second old takes a report each second for each pair of mirror and source. In a fleet of 1,000 peers that is hundreds for each source, and most of the leader's work. The present 32 are the likely cause of [a rise in refills](../what-trust-cost.md). Spreading 32 reports a second over all of a source's lines would load the leader and still lag.
 
 ## A failed attempt
 
@@ -31,8 +31,16 @@ A figure that is a second old takes a report each second for each pair of mirror
 
 So at middling rates each fetch costs the leader a report, which 1,000 such sources would make 24,000 a second. At 100 fetches a second the lag is back. It was reverted. The third column also shows that the lag has no bound in time while a mirror goes on fetching.
 
-The better way is still for `show` to ask. A leaf for fetching has only one source, so `show` would wait for one peer and not for the slowest, as we had thought. It needs a new message to that peer's budget.
+## Fix
+
+`show` and `tree` ask. A leaf for fetching has one source, and the grantors' answer names it. That peer reports the line at once, and answers when the report is committed. The command then reads the ledger again.
+
+A line with nothing new sends no report, so asking again and again costs the leader at most one report for each fetch. Nothing changes while nobody asks, and no other leaf is asked about. A source that is silent for a second is named in a note, and the figures are then the ledger's.
+
+Adding the source's own totals to the ledger's figures would have saved the commit. But the two are read at different moments, so a report in between would count twice. And a crash would turn reads that had been shown as served into forfeited ones.
+
+Sums over many capabilities, as in `usage`, ask nobody. They get such fetches with the line's next report.
 
 ## Test
 
-`nor_does_it_lack_a_fetch_at_a_source_with_many_mirrors` in `crates/budget/tests/stories/resting.rs` is expected to fail.
+`a_source_with_many_mirrors_reports_a_fetch_when_it_is_asked_and_only_once` in `crates/budget/tests/stories/resting.rs` replaces the expected failure. `show_has_the_source_report_a_mirrors_fetches_and_names_one_that_does_not_answer` in `tests/cli/on_demand/commands.rs` runs on processes.

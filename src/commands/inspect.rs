@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use countdown_client::Client;
 use countdown_model::command::Holding;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{CapState, CapView, Units};
@@ -86,7 +87,7 @@ impl Caps {
 impl Show {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        let cap = client.show(client.resolve(&self.cap).await?).await?;
+        let cap = up_to_date(context, &client, &self.cap).await?;
         let mut rows = vec![
             ("id", cap.id.to_string()),
             ("state", state(&cap)),
@@ -128,7 +129,7 @@ impl Show {
 impl Tree {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        let caps = client.tree(client.resolve(&self.cap).await?).await?;
+        let caps = client.tree(up_to_date(context, &client, &self.cap).await?.id).await?;
         let row = |(branch, cap): (String, &CapView)| {
             vec![
                 format!("{branch}{}", cap.id),
@@ -144,6 +145,16 @@ impl Tree {
         let lines = || table(&heading, branches(&caps).into_iter().map(row));
         context.out.list(caps.iter().map(Described::from), lines)
     }
+}
+
+async fn up_to_date(context: &Context, client: &Client, cap: &str) -> Result<CapView> {
+    let (view, silent) = client.show_with_fetches(client.resolve(cap).await?).await?;
+    for source in silent {
+        context.out.note(format_args!(
+            "{source} does not answer, so its latest fetches may count as outstanding"
+        ));
+    }
+    Ok(view)
 }
 
 impl<'a> From<&'a CapView> for Described<'a> {

@@ -24,7 +24,7 @@ use crate::{BudgetStats, Time};
 
 const MAX_LINES: usize = 1 << 18;
 /// Up to this many mirrors' lines report each second, as readers' do. In a large fleet every source has
-/// hundreds, and their reports would be most of the leader's work.
+/// hundreds, and their reports would be most of the leader's work. Whoever shows one asks for its report.
 const MAX_TIMED_FETCHERS: usize = 32;
 /// Revocations are remembered in two generations of this size. Forgetting one costs a question.
 const REVOKED_GENERATION: usize = 1 << 19;
@@ -227,6 +227,23 @@ impl<W> Budget<W> {
         if let Some(&id) = self.by_leaf.get(&leaf) {
             self.change(now, id, Line::on_no_source);
         }
+    }
+
+    /// Has the line of the leaf for fetching `cap` report now, if the leader has yet to hear of a fetch.
+    /// Gives that line, for [`Self::has_reported`].
+    pub fn report_fetches(&mut self, now: Time, cap: CapId) -> Option<LineId> {
+        let line = self.fetching.iter().map(|id| &self.lines[id]).find(|it| it.leaf.cap == cap)?;
+        let id = *self.by_leaf.get(&Leaf { cap, reader: line.terms.as_ref()?.holder })?;
+        self.change(now, id, Line::on_asked);
+        if !self.has_reported(id) {
+            (self.urgency, self.confirm) = (self.urgency.max(Urgency::Soon), true);
+        }
+        Some(id)
+    }
+
+    /// Whether the ledger has the report that [`Self::report_fetches`] asked of this line.
+    pub fn has_reported(&self, id: LineId) -> bool {
+        self.lines.get(&id).is_none_or(|line| line.has_reported(self.exchange.logged()))
     }
 
     /// Whether the grantors have owed an answer for so long that a mirror may do better.

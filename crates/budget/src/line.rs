@@ -110,6 +110,8 @@ struct LastReport {
     at: Time,
     /// When the first read since then was served.
     outdated_at: Option<Time>,
+    /// Someone waits to see those reads in the ledger.
+    is_awaited: bool,
     /// It may not have arrived, or an update may have been lost.
     in_doubt: bool,
     /// Its request counts as refused, but that refusal may have been meant for an earlier one. Then
@@ -331,6 +333,16 @@ impl<W> Line<W> {
         self.told.in_doubt = true;
     }
 
+    /// Has the line reported again, if it has served anything since its last report.
+    pub fn on_asked(&mut self) {
+        self.told.is_awaited = self.told.outdated_at.is_some();
+    }
+
+    /// Whether the ledger has all that the line had served when it was last asked.
+    pub fn has_reported(&self, logged: u64) -> bool {
+        !self.told.is_awaited && !self.told.in_doubt && self.told.sequence <= logged
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.told.in_doubt
     }
@@ -395,7 +407,11 @@ impl<W> Line<W> {
         let is_stale = self.stale_at().is_some_and(|at| at <= now);
         if may_ask && !repeats && is_news {
             Urgency::Now
-        } else if self.told.in_doubt || withdraws || self.yielded_in > self.told.sequence {
+        } else if self.told.in_doubt
+            || self.told.is_awaited
+            || withdraws
+            || self.yielded_in > self.told.sequence
+        {
             Urgency::Soon
         } else if let Some(urgency) = self.urgency_of_reserve(now, path) {
             urgency

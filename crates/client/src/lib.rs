@@ -34,6 +34,7 @@ mod download;
 mod drawing;
 mod earlier_listings;
 mod edits;
+mod fetch_counts;
 mod fetcher;
 mod fixed_file;
 mod following;

@@ -5,6 +5,8 @@
 //! request gives the version's [`number`], and the source asks the grantors about it as it does for a
 //! capability that [follows](crate::following).
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::group::Endpoint;
@@ -12,6 +14,9 @@ use crate::{Hash, Name, Origin, Scope, ShareId};
 
 /// Stands for the root in the record and terms of a leaf for fetching. No version may have it.
 pub const ANY_LIVE: Hash = Hash(*b"any root a live capability names");
+
+/// How long a source has to [report](crate::read::ToPeer::Report) when it is asked.
+pub const REPORT_WAIT: Duration = Duration::from_secs(1);
 
 /// What a mirror may fetch of one share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

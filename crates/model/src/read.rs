@@ -61,6 +61,9 @@ pub enum ToPeer {
     /// The replies from here on should leave evenly, at so many bytes a second, or with `None` at once.
     /// Free and unanswered.
     Spread(Option<u32>),
+    /// Has the peer report what it has served under a mirror's leaf for fetching. Only as a connection's
+    /// first frame. The peer sends an empty message once the ledger has that, or hangs up.
+    Report { cap: CapId },
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.

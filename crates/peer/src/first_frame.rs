@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use countdown_budget::Leaf;
+use countdown_model::fetching::REPORT_WAIT;
 use countdown_model::limits;
 use countdown_model::read::ToPeer;
 use countdown_wire::{Connection, decode};
+use tokio::time::timeout;
 
 use crate::session::Session;
 use crate::shared::{Caller, Shared};
@@ -30,6 +32,11 @@ pub async fn serve(mut connection: Connection, shared: Arc<Shared>, is_member: A
                 shared.budget.with(|budget, now| budget.announce(now, leaf, 1));
             }
             Box::pin(shared.errands.run(&shared.group, connection, cap, nonce)).await;
+        }
+        Ok((ToPeer::Report { cap }, _)) => {
+            if timeout(REPORT_WAIT, shared.budget.report(cap)).await.is_ok() {
+                connection.writer.send(&()).await.ok();
+            }
         }
         Ok((ToPeer::Deliver { cap }, _)) => {
             let (units, receive) = (shared.clone(), shared.receive.get());

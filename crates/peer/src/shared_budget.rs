@@ -1,14 +1,15 @@
 //! The budget, shared by all connections, and the task that carries its messages.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
 use countdown_content::Unserved;
-use countdown_model::Refusal;
+use countdown_model::{CapId, Refusal};
 use countdown_wire::{RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::named_versions::NamedVersions;
 use crate::removals::Removals;
@@ -108,6 +109,19 @@ impl SharedBudget {
         match wait.mail.recv().await {
             Some(Mail::Taken { taken, .. }) => taken,
             _ => Err(Refusal::NoPeer),
+        }
+    }
+
+    /// Returns once the ledger has all that was served so far under the leaf for fetching `cap`.
+    pub async fn report(&self, cap: CapId) {
+        let Some(line) = self.with(|budget, now| budget.report_fetches(now, cap)) else { return };
+        self.until(|budget| budget.has_reported(line)).await;
+    }
+
+    /// Returns once `is_done` holds. For rare waits, as it only looks now and then.
+    pub async fn until(&self, is_done: impl Fn(&Budget<Waiter>) -> bool) {
+        while !self.with(|budget, _| is_done(budget)) {
+            sleep(Duration::from_millis(2)).await;
         }
     }
 

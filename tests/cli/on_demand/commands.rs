@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use countdown_client::Client;
 use serde_json::json;
 
 use super::{FILES, behind_a_mirror, bytes_held, cache_of, fill, read_all};
@@ -135,4 +136,28 @@ fn an_on_demand_mirror_that_publishes_serves_its_version_at_once() {
     owner.ok("share next --name reel");
     let cap = owner.ok("grant reel --to agent-1 --reads 5");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} new")), noise("new", 10));
+}
+
+#[test]
+fn show_has_the_source_report_a_mirrors_fetches_and_names_one_that_does_not_answer() {
+    let (cluster, _) = behind_a_mirror();
+    let home = cluster.device("peer-1").home;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::open(home).unwrap() });
+    let leaf = eventually("the source has reported a fetch, and holds more units", || {
+        let name = format!("take-{}", rand::random::<u64>());
+        write(cluster.path("reel").join(&name), &name);
+        cluster.admin().ok("share reel --name reel");
+        cluster.agent(1).bytes(&format!("cat {} {name}", cluster.grant(9)));
+        let leaf = runtime.block_on(client.holdings()).unwrap().first()?.id;
+        let (view, silent) = runtime.block_on(client.show_with_fetches(leaf)).unwrap();
+        (silent.is_empty() && view.units.served > 0 && !view.held_by.is_empty()).then_some(leaf)
+    });
+    cluster.pause("admin");
+    let ran = cluster.device("peer-1").run(&format!("show {leaf}"));
+    let is_settled = !String::from_utf8_lossy(&ran.stdout).contains("held by");
+    assert!(
+        ran.code == 0 && (is_settled || ran.stderr.contains("admin does not answer")),
+        "{ran:?}"
+    );
 }

@@ -230,18 +230,26 @@ fn the_ledger_lacks_no_read_for_much_over_a_second_at_any_rate() {
     }
 }
 
-/// An open bug: see `journal/bugs/many-mirrors-fetches-lag.md`.
 #[test]
-#[should_panic = "a fetch was not shown"]
-fn nor_does_it_lack_a_fetch_at_a_source_with_many_mirrors() {
+fn a_source_with_many_mirrors_reports_a_fetch_when_it_is_asked_and_only_once() {
     let mut world = world();
     for mirror in 100..133 {
         world.become_new_mirror(mirror);
         world.read(0);
     }
     world.pass(2 * QUIET);
-    let before = world.units().served;
+    let (before, reports) = (world.units().served, world.peers[0].budget.stats().reports);
     world.read(0);
     (0..140).for_each(|_| world.pass(10 * MS));
-    assert_eq!(world.units().served, before + 1, "a fetch was not shown");
+    assert_eq!(world.units().served, before);
+    for _ in 0..3 {
+        let line = world.peers[0].budget.report_fetches(world.now, world.leaf.cap).unwrap();
+        let asked_at = world.now;
+        while !world.peers[0].budget.has_reported(line) {
+            assert!(world.now < asked_at + 20 * MS, "a fetch was not reported");
+            world.pass(MS);
+        }
+        assert_eq!(world.units().served, before + 1, "a fetch was not shown");
+    }
+    assert_eq!(world.peers[0].budget.stats().reports, reports + 1);
 }
