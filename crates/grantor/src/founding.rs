@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_ledger::{Admission, Ledger};
-use countdown_model::group::{Call, Endpoint, Roster};
+use countdown_model::group::{Call, Endpoint, Reply, Role, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, GroupId, Name, Outcome, Position, Refusal, escape};
 use countdown_wire::{Connection, Group, Network};
@@ -68,9 +68,11 @@ pub enum Added {
 pub async fn add(group: &Group, newcomer: Endpoint) -> Result<Added, Refusal> {
     // Brings the roster up to date. The stored one must do if there is no majority, as this may be
     // the very member that the majority lacks.
-    let lacks_majority = match group.query(Query::Myself).await {
+    let no_majority = match group.query(Query::Myself).await {
+        Ok(_) => None,
         Err(refusal) if refusal.outcome() != Outcome::Unavailable => return Err(refusal),
-        answer => answer.err() == Some(Refusal::NoMajority),
+        Err(Refusal::NoMajority) => Some(Refusal::NoMajority),
+        Err(_) => held_back_majority(group).await,
     };
     let enlist = Opening::Enlist(group.roster());
     let basis = match ask::<Result<(), Refusal>>(&**group.network(), &newcomer, enlist).await {
@@ -80,8 +82,10 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<Added, Refusal> {
         Ok(Err(refusal)) | Err(refusal) => return Err(refusal),
     };
     // Only a member can bring the majority back, so only that is worth the long wait.
-    if lacks_majority && group.roster().members.iter().all(|it| it.device != newcomer.device) {
-        return Err(Refusal::NoMajority);
+    if let Some(refusal) = no_majority
+        && group.roster().members.iter().all(|it| it.device != newcomer.device)
+    {
+        return Err(refusal);
     }
     let (adding, roster) = (group.call(Call::AddGrantor(newcomer.clone())), group.roster());
     // The others may need that member for a majority, and dial it only where it was.
@@ -99,6 +103,26 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<Added, Refusal> {
         added = adding => added.map(|_| basis),
         never = join_all(others.map(tell)).then(|_| std::future::pending()) => never,
     }
+}
+
+/// What a member waits for, if those that answer and are not held back are no majority. A group that is
+/// only overloaded has no such member.
+async fn held_back_majority(group: &Group) -> Option<Refusal> {
+    let members = group.roster().members;
+    let (mut able, mut trouble) = (0, None);
+    for answer in join_all(members.iter().map(|it| group.call_on(it, Call::Status))).await {
+        match answer {
+            Ok(Reply::Status(status)) if status.role == Role::Recovering => {
+                trouble = status.trouble.or(trouble)
+            }
+            Ok(_) => able += 1,
+            Err(_) => {}
+        }
+    }
+    let trouble = trouble.filter(|_| able <= members.len() / 2)?;
+    Some(Refusal::Unavailable(format!(
+        "the grantors have no majority, as one is held back: {trouble}"
+    )))
 }
 
 /// A sole voter has no leader to copy from, so only its founder's word can bring it back.

@@ -52,6 +52,19 @@ async fn a_restart_needs_nobody_and_a_reboot_needs_the_founders_word() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn adding_another_grantor_meanwhile_fails_and_says_what_the_first_waits_for() {
+    let (mut cluster, group) = Cluster::founded(1).await;
+    cluster.cut_power(0).await;
+    cluster.start(0).await;
+    cluster.trouble(0, WAITS).await;
+    // As a new command, which has not seen the grantor go.
+    let (group, new) = (Group::new(cluster.admin.clone(), group.roster()), cluster.another().await);
+    let refusal = add(&group, cluster.members[new].endpoint.clone()).await.unwrap_err();
+    let told = refusal.to_string();
+    assert!(told.contains("as one is held back") && told.contains(WAITS), "{told}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_copy_undoes_no_revocation_and_its_founder_leads_it_to_the_grown_group() {
     let (mut cluster, group) = Cluster::founded(1).await;
     let (cap, absent) = (grant(&group).await, Group::new(cluster.admin.clone(), group.roster()));
