@@ -32,14 +32,50 @@ A first `share` of 100,000 small files in 100 folders took 1.64 to 1.87 s with t
 
 ## Stored versions
 
-Their roots are fixed. A folder of release 0.7 or earlier has no index, and the peer proves just that by opening its summary. The client then asks a second peer, as before. A liar cannot pass a new folder off as an old one, since the two summaries hash differently. Nor can it name an old folder further up: an old folder's hash holds only old folders.
+Their roots are fixed. A folder of release 0.7 or earlier has no index, and the peer proves just that by opening its summary. The client then needs [a grantor's word](#a-grantor-as-witness). A liar cannot pass a new folder off as an old one, since the two summaries hash differently. Nor can it name an old folder further up: an old folder's hash holds only old folders.
 
 A folder gets its index when it next changes. We first gave one to every folder that `share` read. That would have changed the hash of unchanged folders, and so broken the mending of a damaged record, which finds the same folder by its hash. Our second guess, to reuse the earlier folder's key, failed in just that case, as a damaged folder has no key to read. So the builder asks the parent's row whether the folder's hash without an index is the old one.
 
 Two tests had relied on the present program computing an earlier release's roots. One now publishes the stored versions, and the other shares under a new name.
 
-## What is left
+## A grantor as witness
 
-A granted path lies in a folder that is only partly in scope, so its own absence has no proof. A liar can therefore say that the whole granted folder is missing. The client catches that once it has verified anything in that folder.
+The index left three cases: a granted path itself, a listing of a folder that is partly in scope, and a folder of release 0.7. The only peer that answered, or two together, could hide a file in each.
 
-One design would close this with hashes alone. The grantors are trusted, so they can stand in for the random function. Give each share a secret, and derive each path's key from its parent's. The index hashes names under those keys, and the grantors tell a holder the keys of its own paths only. The other tags in a bucket are then useless to it. That needs the secret in the ledger, in every owner's publication and through restores, and a question to the grantors for each missing frame. It was not built.
+| Option | Why not |
+|---|---|
+| Take every such denial for a lie | [Built and reverted](bugs/lying-peer-hides-a-file.md#a-failed-attempt). Granted paths can really be missing |
+| Call one peer's denial "unavailable" | A laptop that is off, with one mirror, could no longer play a range with a gap. Two liars still win |
+| A secret for each share, from which the grantors give a holder the keys of its own paths | It changes the ledger, every publication and restores. It proves one name at a time, so no listing, and nothing in a stored version |
+| A tree over public hashes of the names, with hidden leaves | Each proof shows an empty part of that tree. A range of a million missing frames would map it, and so confirm guesses |
+| **Show the two neighbours to a grantor** | Chosen |
+
+The other rows were not built. We had turned down the neighbours because the holder must not see them, and had not asked who else could check them. The grantors are trusted, and can already sign for a peer to pass on.
+
+A folder's rows are sorted, so two adjacent rows show that no name lies between them. The peer sends a grantor the rows around each gap in which a granted name would lie. The grantor checks them against the root, and signs how many granted names fall into those gaps. It needs no ledger for that. The holder gets only the count. Nothing that is stored changed, so it works for every release's versions.
+
+A read needs a count of one. A listing needs as many as it lacks: its entries are proven present and the count is proven absent, so together they can reach the scope's size only if both are true. A range that lacks four billion frames takes a few rows.
+
+One proof has 256 gaps at most, and names where the next starts. Our first cursor was a plain position. A holder could then have started anywhere, and found where hidden names lie among its frames. So the cursor has a tag under the folder's key.
+
+We first asked a grantor only where no second peer agreed, to spare the grantors. That left two liars. It now asks always, and a peer keeps the signed answers, since a version never changes. So a farm that polls for one frame costs a call for each peer and version.
+
+### What it costs
+
+| | Before | Now |
+|---|---|---|
+| Requests for a missing granted name, with one peer and with more | 1 and 2 | 2 and 3 |
+| Requests for a listing that lacks granted names | 1 and 3 | 2 and 2, and one more for each 256 gaps |
+| Calls to a grantor for either | 0 | One for each of those further requests, the first time |
+| Units | None | None |
+| `cat` of a missing frame, median of 40 | 89 and 117 ms | 92 and 93 ms |
+| `ls` of 1,000 frames of a range of 9,000 | 70 to 234 ms | 114 to 192 ms |
+| `ls` of 10,000 frames on twos | 134 to 505 ms | 494 to 704 ms |
+
+The times are two alternate runs with a sole peer, of a release build against a test build, on a machine with ten times more work than cores. Only the last row shows a difference.
+
+A name inside a granted folder, a name outside the scope and a complete listing cost what they did. While its peer reaches no grantor, a missing granted name that nobody has asked for is unavailable, and not absent. A grantor sees the names, sizes and hashes of the rows beside a gap.
+
+### What is left
+
+A peer answers only while it holds a unit. So a listing that takes the capability's last unit is not checked, once the grantors confirm that none is left. Refusing it would break exact counts, and nothing in it can be read.

@@ -1,6 +1,6 @@
 # `grantor add` of a new grantor hangs while the sole voter waits
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,10 @@ A group's only grantor has rebooted, and waits for someone to vouch. `grantor ad
 
 ## Fix
 
-Commit f0bd73d7 gave up after any refusal of that kind, and the command then failed in 6 s with the reason. It was reverted. It also gave up on a group that is only overloaded, and its test got a bare `NoMajority`, so it never reached the change. A refusal of its own for "no majority, because ..." would tell the two apart.
+Commit f0bd73d7 gave up after any refusal of that kind, and the command then failed in 6 s with the reason. It was reverted. It also gave up on a group that is only overloaded, and its test got a bare `NoMajority`, so it never reached the change.
 
-Meanwhile, name the waiting grantor in `grantor add` first, as `status` advises.
+Now `add` asks each member for its status after such a refusal. It gives up only if one says that it is held back, and those that answer and are not make no majority. It then exits with 6, and repeats what that member waits for. A group that is only overloaded has no such member.
 
 ## Test
 
-`scripts/known-bugs/operator/add-waits-beside-a-sole-voter.py` is expected to fail.
+`adding_another_grantor_meanwhile_fails_and_says_what_the_first_waits_for` in `crates/grantor/tests/group/sole_voter.rs`. It uses a new connection, as a command does, and requires the new words.

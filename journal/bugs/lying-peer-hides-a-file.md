@@ -1,6 +1,6 @@
 # One lying peer could hide a file
 
-Area: reading. State: open.
+Area: reading. State: fixed.
 
 ## Found by
 
@@ -29,31 +29,21 @@ A process that was killed between a listing and its check left the unchecked pag
 
 Inside a folder that the capability covers whole, ["no such name" is now proven](../proving-absence.md), for no unit. A peer that owes that proof and has none counts as corrupt.
 
-## Still open
+That left a granted path itself, a listing that is partly in scope, and a folder that has not changed since release 0.7. There the peer now shows the neighbouring names to [a grantor, who signs how many granted names are missing](../proving-absence.md#a-grantor-as-witness). No number of peers is believed without that. Other peers are asked for a longer listing only if that count is too low.
 
-The only peer that answers, or two that lie together, can still deny:
-
-- a granted path itself, such as a frame of a range, or a whole granted folder of which this process has seen nothing yet;
-- a name in a folder that has not changed since release 0.7, whose hash is fixed.
-
-`the_only_peer_cannot_deny_a_whole_granted_folder` is an expected failure. It has scripted peers, as the real program does not lie. The decision has a design for the first case.
-
-## Why the rest stays
-
-A version of release 0.7 has a fixed root with no index of names. A proof from its tree must open the neighbours, which shows them for no unit, so that case has no fix.
-
-A granted path's own absence can be proven, by [the design with a secret for each share](../proving-absence.md#what-is-left). It was not built. It changes the ledger, every owner's publication and restores, and adds a question to the grantors for each missing frame, so a read of a missing name would fail while they are away. The lie takes an appointed peer that runs a changed program, and every other peer off or lying too. Such a peer can already withhold the file. It can never supply wrong bytes.
+We had written that a version of release 0.7 has no fix, as its only proof shows the neighbours. That was wrong: they need not be shown to the holder.
 
 ## A failed attempt
 
 `grant` refuses a path that matches nothing, so "Try taking every denial of a granted path for a lie" had the client do just that. It passed the expected failure. But where a granted folder really is missing, two honest peers were called corrupt, and the read failed as damage and not as an absent name. That happens after `delegate --reads`, which checks no path, and whenever a later version loses a followed shot. An earlier test of an unproven absence failed too. It was reverted.
 
-The rule would be sound for a pinned capability whose terms said that its issuer had checked the paths. That takes a flag in the ledger, and leaves frames and following capabilities as they are. The design with a secret is still not built.
+The rule would be sound for a pinned capability whose terms said that its issuer had checked the paths. That takes a flag in the ledger, and leaves frames and following capabilities as they are.
 
 ## Test
 
 `crates/client/tests/client/listings.rs`: `one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope`, `a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit` and `a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer`.
-`the_only_peer_that_answers_cannot_hide_a_file` and `two_peers_of_three_cannot_hide_a_file` were expected failures, and pass.
+`the_only_peer_that_answers_cannot_hide_a_file` and `two_peers_of_three_cannot_hide_a_file` were expected failures, and pass. So was `the_only_peer_cannot_deny_a_whole_granted_folder`.
+`the_only_peer_cannot_hide_a_frame_from_a_read_or_a_listing` and `nor_can_all_peers_together` have scripted peers, as the real program does not lie. `crates/content/tests/content/gaps.rs` tests the proof.
 Also `one_peer_cannot_call_a_file_a_folder_or_a_link` and `a_listing_that_was_cut_off_before_its_check_is_not_believed_later`.
 
 ## Tried and dropped

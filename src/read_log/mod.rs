@@ -103,7 +103,7 @@ impl Line {
     fn of(cap: CapId, terms: &Terms, operation: &Operation) -> Self {
         let action = match operation {
             Operation::Read { .. } => Action::Read,
-            Operation::List { .. } => Action::List,
+            Operation::List { .. } | Operation::Missing { .. } => Action::List,
             Operation::Manifest { .. } => Action::Manifest,
         };
         let path = operation.path().cloned();

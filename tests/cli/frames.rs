@@ -650,3 +650,17 @@ fn an_on_demand_mirror_shows_no_folder_among_frames_although_it_has_cached_one()
     cluster.stop("admin");
     job.refused(4, &format!("ls {frames} s/p.2.exr"));
 }
+
+#[test]
+fn a_sole_peer_shows_the_gaps_of_a_range_to_be_missing_for_no_unit() {
+    let cluster = Cluster::new();
+    // More gaps than one proof holds.
+    (1..600)
+        .step_by(2)
+        .for_each(|frame| write(cluster.path(format!("reel/p.{frame:04}.exr")), "x"));
+    cluster.share(&[("p.0002.exr.bak", 1), ("secret", 1)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9 --path p.%04d.exr@1-599");
+    cluster.agent(1).refused(3, &format!("cat {cap} p.0002.exr"));
+    assert_eq!(cluster.agent(1).ok(&format!("ls {cap}")).lines().count(), 300);
+    assert_eq!(cluster.admin().settled(&cap)["served"], 1);
+}

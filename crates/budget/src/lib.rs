@@ -33,7 +33,7 @@ pub use account::Account;
 pub use cache::{Budget, Taken, Unit};
 pub use exchange::{Exchange, Heard};
 pub use line::Leaf;
-pub use pacer::{Pacer, Urgency};
+pub use pacer::{Pacer, Urgency, WAIT_LIMIT};
 pub use stats::{BudgetStats, Histogram};
 
 /// Time since any fixed instant.

@@ -4,10 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_content::{Entry, FileEntry, Kind, Listing, Proven, read_own_page, verify_page};
+use countdown_content::{
+    Entry, FileEntry, Kind, Listing, Proven, count_lacking, read_own_page, verify_page,
+};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Frames, Hash, Refusal, Scope, SharePath};
+use countdown_model::{CapId, Hash, Refusal, SharePath};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
@@ -15,7 +17,7 @@ use crate::Capability;
 use crate::cache::{Lru, Weighted, launch, lru, trim};
 use crate::disk_cache::DiskCache;
 use crate::joint::merge_all;
-use crate::listed::{Listed, MAX_ENTRIES, find};
+use crate::listed::{Listed, MAX_ENTRIES};
 
 /// Past this many folders the oldest count of look-ups starts again.
 const MAX_FOLDERS: usize = 4_096;
@@ -49,23 +51,6 @@ pub(crate) struct Paid {
     pub pages: u64,
     /// For single files and links.
     pub entries: u64,
-}
-
-/// Whether `scope` leaves out part of `folder`, and allows a name there that is not among `entries`.
-fn lacks_a_name(scope: &Scope, folder: &SharePath, entries: &[Entry]) -> bool {
-    let depth = folder.parts().count();
-    let is_lacking = |path: &SharePath| {
-        let name = path.is_within(folder).then(|| path.parts().nth(depth)).flatten();
-        name.is_some_and(|name| find(entries, name).is_none())
-    };
-    let lacks_a_frame = |range: &Frames| match range.folder == *folder {
-        true => {
-            (range.first..=range.last).any(|it| range.path(it).map_or(true, |it| is_lacking(&it)))
-        }
-        false => is_lacking(&range.folder),
-    };
-    !scope.covers_all(folder)
-        && (scope.paths().iter().any(is_lacking) || scope.frames().iter().any(lacks_a_frame))
 }
 
 impl Listings {
@@ -176,7 +161,7 @@ impl Capability {
     }
 
     /// In a folder that is partly in scope each entry is proven, but not that none is left out. So
-    /// if a name of the scope is missing, other peers are asked whether they have more.
+    /// a grantor must confirm that the scope's other names are missing. Failing that, other peers are asked for more.
     async fn list_all(
         &self,
         path: &SharePath,
@@ -208,9 +193,13 @@ impl Capability {
         entries: &mut Arc<[Entry]>,
     ) -> Result<bool, Refusal> {
         let (scope, mut heard) = (self.terms().await?.scope, Vec::new());
-        while lacks_a_name(&scope, path, entries)
-            && let Some(other) = self.recount(path, entries.len(), &mut heard).await?
-        {
+        while let lacking @ 1.. = count_lacking(&scope, path, entries) {
+            // A grantor's word spares the question to other peers, who matter only if a name is hidden.
+            let refusal = match self.confirm_listing(path, lacking).await {
+                Err(refusal @ Refusal::Corrupt(_)) => refusal,
+                confirmed => return confirmed.map(|()| !heard.is_empty()),
+            };
+            let other = self.recount(path, entries.len(), &mut heard).await?.ok_or(refusal)?;
             let pages = other.list_pages(path, None, u64::MAX).await?;
             if let Some(Listed::Folder { entries: more, .. }) = pages.map(|it| it.listed) {
                 let mut all = [&entries[..], &more[..]].concat();

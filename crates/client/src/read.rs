@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind, Verified, verify_read};
+use countdown_model::absence::{Finding, Question, Sought};
 use countdown_model::group::Endpoint;
 use countdown_model::query::CapState;
 use countdown_model::read::{Operation, RECOUNT};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, Refusal, SharePath, limits};
-use countdown_scheduler::{Event, PeerId, Wanted};
+use countdown_scheduler::{Event, Manner, PeerId, Wanted};
+use countdown_wire::open_finding;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Capability;
@@ -180,7 +182,8 @@ impl Capability {
             this.require_fixed()?;
             let refusal =
                 match this.serve(path, (request, bytes), route, deadline, &[], verify).await {
-                    Ok((verified, _)) => return Ok(verified),
+                    Ok(Some((verified, _))) => return Ok(verified),
+                    Ok(None) => Box::pin(this.verdict_on_absent(path)).await,
                     Err(refusal) => refusal,
                 };
             Err(match refusal {
@@ -204,7 +207,7 @@ impl Capability {
     }
 
     /// Has a peer other than those `ruled_out` serve `request`, under a window of the present leaf and then
-    /// of each renewal that it meets.
+    /// of each renewal that it meets. `None` if there is no such thing, by the bare word of peers.
     async fn serve<T>(
         &self,
         path: &SharePath,
@@ -213,7 +216,7 @@ impl Capability {
         mut deadline: Instant,
         ruled_out: &[PeerId],
         verify: &impl Fn(&Terms, Bytes) -> Option<T>,
-    ) -> Result<(T, PeerId), Refusal> {
+    ) -> Result<Option<(T, PeerId)>, Refusal> {
         let mut leaf = self.leaf();
         loop {
             let (windows, allowed) = (&self.route_cache().windows, route.table.routes.windows);
@@ -230,7 +233,8 @@ impl Capability {
             ruled_out.iter().for_each(|peer| errand.rule_out(*peer, Refusal::NotHere));
             match errand.run(verify).await {
                 Err(Refusal::Revoked) => drop(errand),
-                result => return result,
+                Err(Refusal::NoSuchPath(_)) if !errand.is_settled => return Ok(None),
+                result => return result.map(Some),
             }
             if cap == leaf {
                 leaf = Box::pin(self.leaf_status().successor_of(leaf)).await?.id;
@@ -269,12 +273,76 @@ impl Capability {
         let request = self.request(Operation::list(folder.clone(), RECOUNT + count as u64));
         let deadline = Instant::now() + PROGRESS_LIMIT;
         let served = self.serve(folder, (request, None), route, deadline, heard, &|_, _| Some(()));
-        let ((), peer) = match served.await {
-            Err(Refusal::NoSuchPath(_)) => return Ok(None),
-            served => served?,
-        };
+        let Some(((), peer)) = served.await? else { return Ok(None) };
         heard.push(peer);
         Ok(Some(self.starting_at(Some(peer))))
+    }
+
+    /// What to report of a `path` that peers call absent with no proof. A grantor must
+    /// [confirm](countdown_model::absence) that.
+    async fn verdict_on_absent(&self, path: &SharePath) -> Refusal {
+        // A mirror passes on no absence.
+        let is_a_fetch = matches!(self.manner, Manner::Fetch(_));
+        let confirmed =
+            if is_a_fetch { Ok(()) } else { self.require_missing(path, Sought::Path, 1).await };
+        confirmed.err().unwrap_or_else(|| Refusal::NoSuchPath(path.clone()))
+    }
+
+    /// Fails unless the `lacking` names that a listing of `folder` lacks are missing.
+    pub(crate) async fn confirm_listing(
+        &self,
+        folder: &SharePath,
+        lacking: u64,
+    ) -> Result<(), Refusal> {
+        match self.require_missing(folder, Sought::Entries { from: 0 }, lacking).await {
+            // The listing has taken the last unit, and a peer with none answers nothing.
+            Err(Refusal::Exhausted)
+                if self.leaf_status().ask_patiently().await?.reads_left == 0 =>
+            {
+                Ok(())
+            }
+            confirmed => confirmed,
+        }
+    }
+
+    async fn require_missing(
+        &self,
+        path: &SharePath,
+        mut sought: Sought,
+        names: u64,
+    ) -> Result<(), Refusal> {
+        let mut missing = 0;
+        loop {
+            let finding = self.finding(path, sought).await?;
+            missing += finding.missing;
+            match finding.next {
+                _ if missing == names => return Ok(()),
+                Some(from) if sought != Sought::Path => sought = Sought::Entries { from },
+                _ => return Err(Refusal::Corrupt(path.clone())),
+            }
+        }
+    }
+
+    async fn finding(&self, path: &SharePath, sought: Sought) -> Result<Finding, Refusal> {
+        let verify = |terms: &Terms, signed: Bytes| {
+            let question = Question { scope: terms.scope.clone(), path: path.clone(), sought };
+            open_finding(&signed, &self.group().roster(), self.root(terms), &question)
+        };
+        let request = self.request(Operation::Missing { path: path.clone(), sought });
+        let route = Arc::new(self.route(path).await?.without_on_demand(path));
+        let deadline = Instant::now() + PROGRESS_LIMIT;
+        match self.serve(path, (request, None), route, deadline, &[], &verify).await {
+            Ok(Some((finding, _))) => Ok(finding),
+            // No honest peer says these here, and each would pass for an answer about the path.
+            Ok(None)
+            | Err(
+                Refusal::NoSuchPath(_)
+                | Refusal::BadInput(_)
+                | Refusal::IsFolder(..)
+                | Refusal::IsLink(_),
+            ) => Err(Refusal::Corrupt(path.clone())),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// Adds what only the group knows: a revocation that no peer was there to tell of, and who

@@ -36,6 +36,9 @@ pub enum Unserved {
     /// Nothing is at this path. The bytes are for [`verify_absence`](crate::verify_absence).
     #[error("nothing is at `{0}`")]
     Absent(SharePath, Vec<u8>),
+    /// The answer is a grantor's, who must first [check](crate::check_gaps) this. No holder may see it.
+    #[error("the answer must be signed by a grantor")]
+    Unwitnessed(Vec<u8>),
     #[error(transparent)]
     Refused(#[from] Refusal),
 }
@@ -46,7 +49,7 @@ impl Unserved {
         let refusal = match self {
             Self::Absent(path, proof) => return (Refusal::NoSuchPath(path), proof),
             Self::Refused(refusal) => refusal,
-            Self::Missing => Refusal::NotHere,
+            Self::Missing | Self::Unwitnessed(_) => Refusal::NotHere,
             Self::WouldBlock | Self::Loading => {
                 Refusal::Unavailable("the peer's disk is busy; try later".into())
             }

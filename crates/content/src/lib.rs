@@ -33,6 +33,7 @@ mod file_tree;
 mod fingerprint;
 mod folder;
 mod folder_ref;
+mod gaps;
 mod lanes;
 mod library;
 mod listing;
@@ -62,6 +63,7 @@ pub use codec::BadProof;
 pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified, find_entry};
 pub use fault::{Fetched, Fetching, Unserved};
+pub use gaps::{check_gaps, count_lacking};
 pub use library::{
     Adopted, Catalog, DEFAULT_SETTLE, Difference, Files, Hashes, LeftOut, Library, LibraryError,
     Loss, Mirrored, Next, OBJECTS, OldFiles, Pass, Problem, Progress, STORES, STORES_MARK, Survey,

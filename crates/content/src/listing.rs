@@ -182,6 +182,11 @@ pub(crate) fn read(
     Ok((root, Proven { listing, spelled, digest: target.digest() }))
 }
 
+/// Appends the tree of `folder` down to the rows `shown`, for a reader who has its key.
+pub(crate) fn write_opened_tree(folder: &Folder, shown: &[u32], out: &mut Vec<u8>) {
+    Page { folder, whole: true }.write_tree(shown, out)
+}
+
 struct Page<'a> {
     folder: &'a Folder,
     whole: bool,
@@ -236,6 +241,10 @@ impl Page<'_> {
             out.extend(self.folder.summary());
             out.extend(next.unwrap_or(0).to_le_bytes());
         }
+        self.write_tree(shown, out)
+    }
+
+    fn write_tree(&self, shown: &[u32], out: &mut Vec<u8>) {
         let Some(top) = self.folder.top() else {
             out.push(HIDDEN);
             return out.extend(NO_ROWS);

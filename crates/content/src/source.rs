@@ -12,7 +12,7 @@ use crate::fingerprint::require_same;
 use crate::range::Blocks;
 use crate::row::Target;
 use crate::tree::{At, Found, Node};
-use crate::{FileEntry, absence, listing, manifest_copy, path_proof};
+use crate::{FileEntry, absence, gaps, listing, manifest_copy, path_proof};
 
 /// Content that can be served.
 pub trait Source: Send + Sync {
@@ -120,7 +120,7 @@ impl<'a> Admitted<'a> {
                 return Err(Refusal::over_limit("bytes in one read", OPERATION_BYTES as usize));
             }
             Operation::Read { path, .. } | Operation::List { path, .. } => terms.scope.covers(path),
-            Operation::Manifest { .. } => false,
+            Operation::Manifest { .. } | Operation::Missing { .. } => false,
         };
         Ok(Self { terms, operation, covered })
     }
@@ -219,6 +219,9 @@ fn append<'a>(
             }
             listing::write(&terms.scope, path, &found, cursor, out)?;
             Ok(require_same(same_as, &terms.scope, path, cursor, &out[start..])?)
+        }
+        Operation::Missing { ref path, sought } => {
+            Err(Unserved::Unwitnessed(gaps::prove(top, &terms.scope, path, sought)?).into())
         }
         Operation::Manifest { .. } if !terms.for_mirror => {
             Err(Refusal::Denied("only an appointed mirror may copy a share's manifest".into())

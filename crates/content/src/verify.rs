@@ -65,7 +65,8 @@ pub(crate) fn check_entry(
 /// Checks the reply to a `List` under a capability whose whole scope is `scope`.
 ///
 /// Every entry is proven. If `scope` covers the folder, so is that the pages from cursor 0 skip and
-/// repeat nothing. In a folder that it covers only in part, a lying peer could do either.
+/// repeat nothing. In a folder that it covers only in part, a lying peer could do either, and only
+/// [a grantor's count](crate::check_gaps) tells.
 pub fn verify_page(
     root: Hash,
     scope: &Scope,

@@ -20,6 +20,7 @@ use crate::members::protocol::{Change, Request, Response};
 use crate::members::{Channel, Link, RETRY};
 use crate::office::overtaken;
 use crate::replica::Replica;
+use crate::witness::witness;
 
 /// A call is given up at the first of these checks that finds no majority, or else at the last.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -162,6 +163,11 @@ impl Replica {
                 Ok(Reply::Contacts(contacts.of(&devices)))
             }
             Call::RoutesFor(errand) => self.routes_for(by, errand).await.ok_or(Refusal::NotHere),
+            Call::Witness { question, proof } => {
+                self.admit(by, Required::Member).await?;
+                let identity = self.identity.clone().ok_or(Refusal::NotHere)?;
+                witness(identity, *question, proof).await.map(Reply::Signed)
+            }
             Call::FinishUpgrade => self.change(by, Change::FinishUpgrade).await,
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,

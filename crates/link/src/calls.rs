@@ -276,6 +276,13 @@ impl<C> Open<C> {
     }
 
     fn is_command(&self) -> bool {
-        !matches!(self.call, Call::Query(_) | Call::Status | Call::Contacts(_) | Call::RoutesFor(_))
+        !matches!(
+            self.call,
+            Call::Query(_)
+                | Call::Status
+                | Call::Contacts(_)
+                | Call::RoutesFor(_)
+                | Call::Witness { .. }
+        )
     }
 }

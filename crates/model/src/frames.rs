@@ -114,13 +114,14 @@ impl Frames {
         self.folder.as_str().len() + self.prefix.len() + self.suffix.len()
     }
 
-    pub(crate) fn name(&self, number: u32) -> String {
+    /// The name of frame `number`.
+    pub fn name(&self, number: u32) -> String {
         let (Self { prefix, suffix, .. }, width) = (self, usize::from(self.width));
         format!("{prefix}{number:0width$}{suffix}")
     }
 
     /// How many digits `number` is spelled with.
-    pub(crate) fn digits(&self, number: u32) -> usize {
+    pub fn digits(&self, number: u32) -> usize {
         number.checked_ilog10().map_or(1, |log| log + 1).max(self.width.into()) as usize
     }
 

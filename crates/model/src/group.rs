@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::absence::Question;
 use crate::check::{Check, Checked};
 use crate::command::{Command, Done, RequestId};
 use crate::contact::Contacts;
@@ -80,6 +81,8 @@ pub enum Call {
     RoutesFor(Errand),
     /// [`Reply::Done`]. Puts the grantors' newest format in force. For administrators. Safe to repeat.
     FinishUpgrade,
+    /// [`Reply::Signed`]: what a peer's proof shows to be [missing](crate::absence).
+    Witness { question: Box<Question>, proof: Vec<u8> },
 }
 
 /// A holder's question for its first routes, which a peer asks for it.
@@ -148,7 +151,7 @@ pub enum Reply {
     /// The command gives a role, and may be older than one that has ended it. It was not applied. The
     /// device sends it again, with this reply's position as its floor.
     Overtaken,
-    /// Routes with this grantor's signature, for a peer to pass on as they are.
+    /// Routes or a finding with this grantor's signature, for a peer to pass on as they are.
     Signed(Vec<u8>),
 }
 

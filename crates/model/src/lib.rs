@@ -3,6 +3,7 @@
 //! Messages are encoded with postcard, which numbers enum variants and struct fields by position.
 //! Within a format version, only append variants.
 
+pub mod absence;
 pub mod check;
 pub mod command;
 pub mod consent;

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::absence::Sought;
 use crate::upkeep::Upkeep;
 use crate::{CapId, Hash, Name, Refusal, RunId, SharePath};
 
@@ -85,6 +86,9 @@ pub enum Operation {
     List { path: SharePath, cursor: u64, same_as: Option<Hash> },
     /// One piece of the version's manifest. Only for a capability issued to a mirror.
     Manifest { offset: u64 },
+    /// A grantor's signed [count](crate::absence) of the sought names that are missing. Free, though
+    /// only a peer that holds a unit answers.
+    Missing { path: SharePath, sought: Sought },
 }
 
 impl Operation {
@@ -95,13 +99,15 @@ impl Operation {
 
     /// Whether its reply tells the holder nothing new, and so spends no unit.
     pub fn is_free(&self) -> bool {
-        matches!(self, Self::List { same_as: Some(_), .. })
+        matches!(self, Self::List { same_as: Some(_), .. } | Self::Missing { .. })
     }
 
     /// What it reads or lists.
     pub fn path(&self) -> Option<&SharePath> {
         match self {
-            Self::Read { path, .. } | Self::List { path, .. } => Some(path),
+            Self::Read { path, .. } | Self::List { path, .. } | Self::Missing { path, .. } => {
+                Some(path)
+            }
             Self::Manifest { .. } => None,
         }
     }

@@ -404,7 +404,7 @@ impl Part {
         match *operation {
             Operation::Read { offset, length, .. } => Some(Self::Pieces(touched(offset, length))),
             Operation::List { cursor, .. } => Some(Self::Page(cursor)),
-            Operation::Manifest { .. } => None,
+            Operation::Manifest { .. } | Operation::Missing { .. } => None,
         }
     }
 }

@@ -146,6 +146,7 @@ impl Source for OnDemand {
         let is_listing = matches!(operation, Operation::List { .. });
         let is_cached = |path: &&_| {
             scope.covers(path)
+                && !matches!(operation, Operation::Missing { .. })
                 && !(is_listing && scope.leads_through(path) && !scope.covers_all(path))
         };
         let Some(path) = operation.path().filter(is_cached) else {

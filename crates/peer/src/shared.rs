@@ -10,6 +10,7 @@ use countdown_wire::{Connection, Group};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use crate::findings::Findings;
 use crate::named_versions::NamedVersions;
 use crate::occupants::Occupants;
 use crate::refusals::Refusals;
@@ -44,6 +45,7 @@ pub struct Shared {
     pub spare_room: SpareRoom,
     pub versions: NamedVersions,
     pub errands: routes::Errands,
+    pub findings: Findings,
     pub served: served::ServedCount,
     pub bytes_sent: AtomicU64,
     pub bytes_relayed: AtomicU64,

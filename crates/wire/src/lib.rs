@@ -21,7 +21,10 @@ pub use async_trait::async_trait;
 pub use cipher::Cipher;
 pub use countdown_link::{Distances, GIVE_UP, Liveness, Rank, Step};
 pub use frame::{Connection, FrameReader, FrameWriter, decode};
-pub use group::{Group, GroupStore, RefillEvent, RefillLink, Subscription, sign_routes};
+pub use group::{
+    Group, GroupStore, RefillEvent, RefillLink, Subscription, open_finding, sign_finding,
+    sign_routes,
+};
 pub use home::Home;
 pub use identity::{Identity, Signature};
 pub use long_paths::lacks_bbr;

@@ -44,6 +44,7 @@ pub fn to_peer(mut input: &[u8]) -> bool {
             assert!(accepts_read(&path, offset, length, known_entry, &body));
         }
         Operation::List { path, cursor, .. } => assert!(accepts_page(&scope, &path, cursor, &body)),
+        Operation::Missing { .. } => panic!("a proof for the grantors was served"),
         Operation::Manifest { .. } => assert!(true_manifest().encoded().ends_with(&body)),
     }
     true

@@ -18,6 +18,10 @@ impl Shown {
         operation: &Operation,
         body: &[u8],
     ) -> Result<bool, String> {
+        // A grantor's count of missing names shows nothing that exists.
+        if matches!(operation, Operation::Missing { .. }) {
+            return Ok(true);
+        }
         let mut facts = Vec::from_iter(operation.path().map(|path| (path.clone(), String::new())));
         // No simulated capability has a narrower scope.
         if let Operation::List { path, cursor, .. } = operation

@@ -55,6 +55,8 @@ pub(crate) struct Errand<'a> {
     refreshed_routes: bool,
     /// One peer has said that there is no such thing, or no unit. That stands from then on, unless another is answering.
     believes_at: Option<Instant>,
+    /// A peer's word that there is no such file has been proven, or agrees with what was.
+    pub is_settled: bool,
 }
 
 impl<'a> Errand<'a> {
@@ -103,6 +105,7 @@ impl<'a> Errand<'a> {
             waiting_place: None,
             refreshed_routes: false,
             believes_at: None,
+            is_settled: false,
         }
     }
 

@@ -42,7 +42,10 @@ impl Errand<'_> {
             granted.is_some_and(|it| capability.knows_folder(&it)) && !self.route.is_on_demand(peer)
         };
         match verify_absence(capability.root(terms), self.path, proof) {
-            Ok(Absence::Proven) => Err(word),
+            Ok(Absence::Proven) => {
+                self.is_settled = true;
+                Err(word)
+            }
             Err(_) if !proof.is_empty() || is_owed() => {
                 self.on_bad_proof(peer);
                 Ok(())
@@ -107,7 +110,9 @@ impl Errand<'_> {
     /// confirmed or seconded. Otherwise gives what to record.
     fn weigh(&mut self, word: Refusal, now: Instant) -> Result<Refusal, Refusal> {
         let is_true = self.capability.confirms(&word, self.path, self.route.table.terms());
-        match is_true.filter(|_| !self.is_recount) {
+        let is_true = is_true.filter(|_| !self.is_recount);
+        self.is_settled = is_true == Some(true);
+        match is_true {
             Some(false) => Ok(Refusal::NotHere),
             None => self.second(word, now),
             Some(true) => Err(word),

@@ -493,11 +493,13 @@ async fn a_read_is_corrupt_only_when_every_copy_was_tried() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn absence_with_no_proof_takes_two_peers_and_never_overrides_a_proof() {
+async fn absence_with_no_proof_takes_two_peers_and_a_grantor_and_never_overrides_a_proof() {
     let world = World::scoped(2, &[("f", 10)], countdown_model::Scope::parse(["f", "g"]).unwrap());
     let capability = world.capability();
     assert_eq!(capability.read(&path("g"), 0, 1).await, Err(Refusal::NoSuchPath(path("g"))));
-    assert!(world.state().peers.iter().all(|peer| peer.requests.len() == 1));
+    let mut asked = Vec::from_iter(world.state().peers.iter().map(|peer| peer.requests.len()));
+    asked.sort_unstable();
+    assert_eq!(asked, [1, 2]);
     read(&capability).await.unwrap();
     for peer in 0..2 {
         world.set(peer, Mood::Refusing(Refusal::NoSuchPath(path("f"))));

@@ -39,7 +39,7 @@ async fn one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope() {
 #[tokio::test(start_paused = true)]
 async fn a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit() {
     let files = ["p.1", "p.2", "secret"].map(|name| (name, 1));
-    for (allowed, units, requests) in [("p.%d@1-2", 9, 1), ("p.%d@1-9", 9, 3), ("p.%d@1-9", 1, 3)] {
+    for (allowed, units, requests) in [("p.%d@1-2", 9, 1), ("p.%d@1-9", 9, 2), ("p.%d@1-9", 1, 2)] {
         let world = World::scoped(3, &files, Scope::parse([allowed]).unwrap());
         world.state().units = units;
         assert_eq!(names(&world.capability().list(&path("")).await.unwrap()), ["p.1", "p.2"]);
@@ -206,9 +206,53 @@ async fn a_peer_cannot_hide_a_file_of_a_granted_folder_that_the_reader_has_seen(
     assert_eq!(hidden_frame(true).await, Refusal::Corrupt(path("shot/2")));
 }
 
-/// Expected to fail: see `journal/bugs/lying-peer-hides-a-file.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a file was hidden")]
 async fn the_only_peer_cannot_deny_a_whole_granted_folder() {
-    assert_ne!(hidden_frame(false).await, Refusal::NoSuchPath(path("shot/2")), "a file was hidden");
+    assert_eq!(hidden_frame(false).await, Refusal::Corrupt(path("shot/2")));
+}
+
+/// Frames 1 to 5 are granted, and 4 and 5 do not exist. Of two peers one is dead.
+fn with_one_peer_left(peers: usize) -> World {
+    let files = ["p.1", "p.2", "p.3", "p.4x", "secret"].map(|name| (name, 1));
+    let world = World::scoped(peers, &files, Scope::parse(["p.%d@1-5"]).unwrap());
+    (1..peers).for_each(|peer| world.set(peer, Mood::Dead));
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_peer_cannot_hide_a_frame_from_a_read_or_a_listing() {
+    for peers in [1, 2] {
+        let world = with_one_peer_left(peers);
+        world.set(0, Mood::Hiding(Scope::parse(["p.1", "p.3", "p.4", "p.5"]).unwrap()));
+        let read = world.capability().read(&path("p.2"), 0, 1).await;
+        assert_ne!(read.unwrap_err().outcome(), Outcome::NotFound);
+        assert!(world.capability().list(&path("")).await.is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_can_all_peers_together() {
+    let world = with_one_peer_left(3);
+    (0..3).for_each(|peer| world.set(peer, Mood::Hiding(Scope::parse(["p.1", "p.3"]).unwrap())));
+    let read = world.capability().read(&path("p.2"), 0, 1).await;
+    assert_eq!(read, Err(Refusal::Corrupt(path("p.2"))));
+    assert_eq!(world.capability().list(&path("")).await, Err(Refusal::Corrupt(path(""))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_peer_shows_a_frame_to_be_missing_for_no_unit() {
+    for peers in [1, 2] {
+        let world = with_one_peer_left(peers);
+        let read = world.capability().read(&path("p.4"), 0, 1).await;
+        assert_eq!((read, world.spent()), (Err(Refusal::NoSuchPath(path("p.4"))), 0));
+        let listed = world.capability().list(&path("")).await.unwrap();
+        assert_eq!((names(&listed), world.spent()), (vec!["p.1", "p.2", "p.3"], 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_peers_listing_may_take_the_last_unit() {
+    let world = with_one_peer_left(1);
+    world.state().units = 1;
+    assert_eq!(names(&world.capability().list(&path("")).await.unwrap()), ["p.1", "p.2", "p.3"]);
 }

@@ -108,10 +108,12 @@ async fn a_publisher_with_no_room_leaves_a_long_read_to_the_mirrors_that_have_a_
 #[tokio::test(start_paused = true)]
 async fn mirrors_with_no_source_are_not_asked_in_circles_once_the_publisher_has_refused() {
     for word in [Refusal::Replaced, Refusal::Unreadable, Refusal::NoSuchPath] {
-        // The absence of a granted path has no proof, so it is the publisher's word too.
+        // An honest publisher's first word on a granted path that is missing comes with no proof.
         let scope = countdown_model::Scope::parse(["f", "g"]).unwrap();
         let (world, began) = (cut_off(World::scoped(7, &[("f", 10)], scope), 6), Instant::now());
-        world.set(6, Mood::Refusing(word(path("g"))));
+        if word(path("g")) != Refusal::NoSuchPath(path("g")) {
+            world.set(6, Mood::Refusing(word(path("g"))));
+        }
         assert_eq!(world.capability().read(&path("g"), 0, 9).await, Err(word(path("g"))));
         assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
     }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_client::{Capability, Client, Options};
-use countdown_content::{MemorySource, Source, Unserved, Wait};
+use countdown_content::{MemorySource, Source, Unserved, Wait, check_gaps};
+use countdown_model::absence::Question;
 use countdown_model::command::{Done, Holding};
 use countdown_model::following::Named;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
@@ -17,7 +18,9 @@ use countdown_model::query::{
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, GroupId, Refusal, Scope, SharePath};
-use countdown_wire::{Connection, FrameWriter, Group, Listener, Network, async_trait};
+use countdown_wire::{
+    Connection, FrameWriter, Group, Identity, Listener, Network, async_trait, sign_finding,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -382,7 +385,19 @@ impl World {
                     if let Mood::Hiding(scope) = &mood {
                         terms.scope = scope.clone();
                     }
-                    self.0.source.answer(&terms, op, Wait::Yes, body)?;
+                    match (self.0.source.answer(&terms, op, Wait::Yes, body), op.clone()) {
+                        (
+                            Err(Unserved::Unwitnessed(proof)),
+                            Operation::Missing { path, sought },
+                        ) => {
+                            let (root, finding) =
+                                check_gaps(&terms.scope, &path, sought, &proof).unwrap();
+                            let question = Question { scope: terms.scope, path, sought };
+                            body.extend(sign_finding(&grantor(), root, &question, finding));
+                            return Ok(());
+                        }
+                        (answered, _) => answered?,
+                    }
                     *body.last_mut().unwrap() ^= u8::from(mood == Mood::Lying);
                     state.units -= 1;
                     state.peers[peer].served += 1;
@@ -471,7 +486,14 @@ impl Network for World {
 }
 
 fn roster() -> Roster {
-    Roster { group: GroupId::default(), members: vec![endpoint(GRANTOR.into())] }
+    Roster {
+        group: GroupId::default(),
+        members: vec![Endpoint { device: grantor().device(), ..endpoint(GRANTOR.into()) }],
+    }
+}
+
+fn grantor() -> Identity {
+    Identity::from_seed([GRANTOR; 32])
 }
 
 /// A stream that gets `speed` bytes a millisecond from `inner`, and up to `turn` bytes each time

@@ -88,7 +88,7 @@ impl Arrived {
                 verify_page(root, &Scope::everything(), path, cursor, &body)?;
                 Ok(Self { page: Some((cursor, labelled(path, &body))), ..empty })
             }
-            Operation::Manifest { .. } => Ok(empty),
+            Operation::Manifest { .. } | Operation::Missing { .. } => Ok(empty),
         }
     }
 }
@@ -222,7 +222,7 @@ impl PieceCache {
             Operation::List { ref path, cursor, .. } => {
                 self.index.pay([Key::of_page(share, root, path, cursor)]);
             }
-            Operation::Manifest { .. } => {}
+            Operation::Manifest { .. } | Operation::Missing { .. } => {}
         }
     }
 

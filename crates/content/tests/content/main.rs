@@ -4,6 +4,7 @@ mod absence;
 mod adopting;
 mod cache;
 mod damage;
+mod gaps;
 mod listings;
 mod loaded_folders;
 mod manifests;

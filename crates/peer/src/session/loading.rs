@@ -1,4 +1,4 @@
-//! Requests that wait for a disk, each with its unit.
+//! Requests that wait for a disk or a grantor's signature, each with its unit.
 //!
 //! The reader of one whose disk hangs is told so. It can then have its unit back at once, and ask
 //! another copy. See `journal/sick-disks.md`.
@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 
 use super::request::Request;
 use crate::disk::{self, Threads};
+use crate::findings::question_in;
 use crate::shared::Shared;
 use crate::shared_budget::Mail;
 
@@ -61,7 +62,18 @@ impl Loads {
         let (cap, operation) = (request.cap, request.operation.clone());
         let task = tokio::spawn(async move {
             let (threads, source) = (&shared.disk_threads, shared.source.clone());
-            let body = disk::answer(threads, source, cap, &terms, operation, first, queued).await;
+            let question = question_in(&terms, &operation);
+            let body = match first {
+                Unserved::Unwitnessed(_) => Err(first),
+                _ => disk::answer(threads, source, cap, &terms, operation, first, queued).await,
+            };
+            let body = match (body, question) {
+                (Err(Unserved::Unwitnessed(proof)), Some(question)) => {
+                    let signed = shared.findings.signed(&shared.group, terms.root, question, proof);
+                    Box::pin(signed).await.map_err(Unserved::from)
+                }
+                (body, _) => body,
+            };
             mailbox.send(Mail::Loaded { number, body }).ok();
         });
         let (task, is_cancelled, is_told) = (task.abort_handle(), false, false);

@@ -6,6 +6,7 @@
 mod detour;
 mod dial;
 mod driver;
+mod findings;
 mod followed;
 mod following;
 mod memory;
@@ -31,6 +32,7 @@ use self::shared::Shared;
 pub use self::shared::{GroupStore, RefillEvent};
 use crate::{Connection, Network};
 use driver::{Driver, Work};
+pub use findings::{open_finding, sign_finding};
 pub use following::Subscription;
 use merger::Merger;
 pub use neighbour::sign_routes;

@@ -50,7 +50,7 @@ fn statement(group: GroupId, position: Position, errand: Errand, routes: &[u8]) 
     encode(&("countdown routes for a reader", group, position, errand, routes))
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("it is plain data")
 }
 
