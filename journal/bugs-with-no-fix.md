@@ -53,3 +53,15 @@ A later round of fixes left eleven, and they were read again in the same way. Ea
 The reader did not agree on four. [The home from a snapshot](bugs/snapshot-answers-for-a-later-exclude.md) was mended. [The draft after two upgrades](bugs/draft-undoes-a-fix-after-two-upgrades.md), [the locked record](bugs/unshared-record-loses-a-deletion.md) and [the plain copy](bugs/plain-copy-replaces-all.md) each have a fix that is not built. All four arguments had looked for the missing fact in one place only, or had forgotten that a question needs no fact.
 
 The draft and the locked record have since been mended. In both, the group had the missing fact, or could keep it as a trace.
+
+## Rot under a new stamp
+
+Someone who had written none of it read [this bug](bugs/rot-with-a-new-stamp-is-published.md), its script and the code that hashes and holds files. Nothing was built. The reader agrees that no rule can tell the rot from an edit, with one reservation.
+
+| Where | Its ordinary twin | Verdict |
+|---|---|---|
+| tmpfs | Every save through a mapping whose page was read first. A test requires that to be published | No fix is possible |
+| exFAT and sshfs | A file that is written again with its size and date, as by a reproducible build | No fact tells them apart. A question is possible, and costs more |
+| Before the first `share` by release 0.8 | A reproducible build's renamed output | No fix is possible: the inode was never stored |
+
+The reservation is about the failed attempt. It called both cases damage and exited with 0, so it does not rule out holding the file until `touch`, as on other disks. But there the question needs a new name or mode as well, and so spares a plain rebuild. On these two it would stop every such rebuild, and its answer would change the date that the build had fixed. A note that a read had met the damage adds nothing, since a read fails in the same way after such an edit.

@@ -62,7 +62,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 |---|---|
 | Half a file is published | [After a pause of 60 s](believing-a-lease.md) with no lease, or of a few seconds by an NFS 3 client. On overlayfs, also [from a mapping that `/proc` hides](bugs/overlay-publishes-mapped-file.md) |
 | A crash loses a second of the read log | No read waits for the log's sync |
-| Absence, partial listings and some folders' times are unproven | [Stored roots allow no proof](bugs/lying-peer-hides-a-file.md#still-open) of absence |
+| Absence, partial listings and some folders' times are unproven | Stored roots allowed a holder no proof of absence. [A grantor now checks one](bugs/lying-peer-hides-a-file.md) |
 | A mirror that says that it is fetching holds a read for a minute | [Not tried](refusals-and-stalls-left.md) |
 | The 200 ms in crowds and with 30% of servers lost, and the brief's full load | Not measured since 0.4: see [Scale](../docs/scale.md) |
 
