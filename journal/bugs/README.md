@@ -23,10 +23,6 @@ Those are model-labelled.
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
 
-### Grantors
-
-- [`grantor add` of a new grantor hangs while the sole voter waits](add-waits-beside-a-sole-voter.md)
-
 ### Backups and restores
 
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
@@ -81,7 +77,6 @@ Those are model-labelled.
 - [Single jobs of a farm wait 300 to 800 ms while its mirrors are cold](cold-farm-holds-single-jobs.md)
 - [Where reads still miss the 200 ms](late-reads.md)
 - [Lost packets after a cut keep a read going for over 10 s](losses-after-a-cut-prolong-a-read.md)
-- [One lying peer could hide a file](lying-peer-hides-a-file.md)
 
 ### Downloads
 
@@ -311,6 +306,7 @@ Those are model-labelled.
 ### Grantors
 
 - [`grantor add` could fail to bring back a member that the majority needed](add-does-not-bring-member-back.md)
+- [`grantor add` of a new grantor hangs while the sole voter waits](add-waits-beside-a-sole-voter.md)
 - [Adding beside a hung leader stops reads](adding-beside-a-hung-leader-stops-reads.md)
 - [A peer stays with a silent merger while its checks are answered](checks-hide-a-silent-merger.md)
 - [Ending all of a share's appointments was one entry of the log](closing-shares-is-one-entry.md)
@@ -899,6 +895,7 @@ Those are model-labelled.
 - [A read's last chance put off its refusal past 10 s](last-chance-prolongs-a-refusal.md)
 - [Reads in a cut ended 5 s after it had healed](late-socket-prolongs-a-read.md)
 - [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
+- [One lying peer could hide a file](lying-peer-hides-a-file.md)
 - [A program with over 256 leaves asked for routes before every read](many-leaves-ask-for-routes-at-every-read.md)
 - [After one lost packet, a read waited 30 s for a dead peer](one-lost-packet-makes-reads-hang.md)
 - [One peer's "window held" ended reads that others would serve](one-peer-says-window-held.md)
