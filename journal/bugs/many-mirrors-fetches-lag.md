@@ -37,6 +37,8 @@ So at middling rates each fetch costs the leader a report, which 1,000 such sour
 
 A line with nothing new sends no report, so asking again and again costs the leader at most one report for each fetch. Nothing changes while nobody asks, and no other leaf is asked about. A source that is silent for a second is named in a note, and the figures are then the ledger's.
 
+On real processes, with 34 leaves at one source, `show` gave 0 served 1.5 s after each of three reads. It now gives 6, and takes 25 to 28 ms where it took 17 to 19. With the source paused it ends in 1.03 s.
+
 Adding the source's own totals to the ledger's figures would have saved the commit. But the two are read at different moments, so a report in between would count twice. And a crash would turn reads that had been shown as served into forfeited ones.
 
 Sums over many capabilities, as in `usage`, ask nobody. They get such fetches with the line's next report.
