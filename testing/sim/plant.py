@@ -191,7 +191,7 @@ BUGS = {
     ],
     "take an old leader's advance": [
         (
-            "budget/src/cache.rs",
+            "budget/src/cache/hearing.rs",
             "Heard::Stale => return,",
             "Heard::Stale => { if BUG && notice.run == self.run {"
             " notice.advance.iter().for_each(|it| self.take_advance(now, it)); } return }",
@@ -218,7 +218,7 @@ BUGS = {
     ],
     "forget a lost batch": [
         (
-            "budget/src/cache.rs",
+            "budget/src/cache/mod.rs",
             "fn report_again(&mut self, now: Time, lost: Lost) {",
             "fn report_again(&mut self, now: Time, lost: Lost) { if BUG { return; }",
         )
@@ -301,7 +301,7 @@ BUGS = {
     ],
     "renew to the total at the answer": [
         (
-            "budget/src/cache.rs",
+            "budget/src/cache/hearing.rs",
             "account.renew(served)",
             "account.renew(if BUG { u64::MAX } else { served })",
         )

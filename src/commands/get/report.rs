@@ -1,11 +1,12 @@
 //! What `get` tells its user about the copy.
 
-use crate::output::{Output, counted};
 use anyhow::Result;
 use countdown_client::{KeptCopy, Progress, Updated};
 use countdown_content::RECORD_FOLDER;
 use countdown_model::{Refusal, escape};
 use indicatif::HumanBytes;
+
+use crate::output::{Output, counted};
 
 /// Tells what a run did to the destination's files, also if it failed, and fails unless the copy is whole.
 pub(super) fn complete(

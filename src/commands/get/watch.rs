@@ -1,15 +1,17 @@
 //! `get --watch`: brings a copy from version to version.
 
-use super::report::{complete, downloading, note_absent, summary};
-use crate::output::Output;
+use std::path::Path;
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use countdown_client::{Capability, KeptCopy};
 use countdown_model::{Backoff, Outcome, Refusal};
 use futures::FutureExt;
 use serde_json::json;
-use std::path::Path;
-use std::time::Duration;
 use tokio::time::sleep;
+
+use super::report::{complete, downloading, note_absent, summary};
+use crate::output::Output;
 
 /// How long `--watch` waits to try again after a failure, unless a version comes first.
 pub(super) const RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));

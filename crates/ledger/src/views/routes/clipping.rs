@@ -1,10 +1,11 @@
 //! Narrows mirrors' appointments to what one capability may see.
 
+use std::collections::{BTreeMap, HashMap};
+
 use countdown_catalogue::mirrors::{Item, Peers};
 use countdown_model::{Effort, Frames, Scope, SharePath};
 use countdown_tables::DeviceRef;
 use foldhash::quality::FixedState;
-use std::collections::{BTreeMap, HashMap};
 
 /// Most steps for each part of one answer, during which other queries wait.
 pub(super) const STEPS_PER_SEARCH: usize = 1 << 22;
