@@ -1,6 +1,6 @@
 # A tag keeps no file that is replaced before a mirror has copied it
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,14 @@ A version is tagged while the mirror is off. `tag` exits with 6, and says that t
 
 The receiver keeps the bytes as `.countdown-replaced-...`, and `prune` spares all such files while a tagged version has no mirror. But no peer serves from those names, so the mirror is told that the file was replaced.
 
-## Earlier attempts
+## Fix
 
-None was built. The receiver could serve a pinned version's files from the kept names, by their hashes. Until then, repeat `tag` until it exits with 0. After the loss, copy the kept file back by hand and delete the tag, so that `prune` frees the replaced files again.
+A peer that finds a file replaced looks for it under the hidden names, beside its path and in the folders above. Name and size choose the candidates, and each block is verified as it is read. So a job that is pinned to an earlier version also goes on reading until a prune.
+
+An index of kept files by hash would spare the listing. But the receiver does not hash a file that it replaces, and an owner may move the folder. Refusing deliveries until the mirror is back would let one tag stop a farm.
+
+A file that the owner overwrites in the shared folder is gone, and nothing can keep it. That is why `tag` still exits with 6 until a mirror has the version.
 
 ## Test
 
-`scripts/known-bugs/writes/tag-outruns-its-mirror.py` is expected to fail.
+`a_tag_keeps_the_files_that_deliveries_replace_before_its_mirror_is_back` in `tests/cli/history/tags.rs`.

@@ -203,6 +203,13 @@ pub fn is_a_hidden_name(name: impl AsRef<OsStr>) -> bool {
     [STAGED_PREFIX, REPLACED_PREFIX].iter().any(|prefix| name.starts_with(prefix.as_bytes()))
 }
 
+/// So much of a file's name follows the prefix in its hidden names. A disk that forbids that name then says so
+/// before the commit.
+pub fn end_in_hidden_names(path: &SharePath) -> &str {
+    let name = path.name();
+    &name[name.ceil_char_boundary(name.len().saturating_sub(150))..]
+}
+
 /// Stands for a link as a file's hash does for the file.
 pub fn link_hash(target: &[u8]) -> Hash {
     Hash(blake3::derive_key("countdown copy link", target))

@@ -8,12 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use countdown_content::RECORD_FOLDER;
-use countdown_model::delivery::{Content, REPLACED_PREFIX, STAGED_PREFIX};
+use countdown_model::delivery::{Content, REPLACED_PREFIX, STAGED_PREFIX, end_in_hidden_names};
 use countdown_model::{CapId, GroupId, Name, SharePath};
 use serde::{Deserialize, Serialize};
-
-/// So much of a file's name is in its hidden name. A disk that forbids that name then says so before the commit.
-const NAME_BYTES: usize = 150;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hidden {
@@ -35,12 +32,12 @@ pub fn join(folder: &str, name: &str) -> String {
 
 /// It comes from what the file will be, so a repeat finds the file and goes on.
 pub fn staged_name(cap: CapId, path: &SharePath, content: Content) -> String {
-    format!("{STAGED_PREFIX}{}-{}-{cap}", end_of(path), key_of(path, content))
+    format!("{STAGED_PREFIX}{}-{}-{cap}", end_in_hidden_names(path), key_of(path, content))
 }
 
 /// For a second name of another file. No writer of bytes may take that for its own, as the first name would stay.
 pub fn moved_name(cap: CapId, path: &SharePath, content: Content) -> String {
-    format!("{STAGED_PREFIX}{}-moved{}-{cap}", end_of(path), key_of(path, content))
+    format!("{STAGED_PREFIX}{}-moved{}-{cap}", end_in_hidden_names(path), key_of(path, content))
 }
 
 pub fn key_of(path: &SharePath, content: Content) -> String {
@@ -57,7 +54,11 @@ pub fn stager_of(name: &str) -> Option<CapId> {
 pub fn replaced_name(path: &SharePath, group: GroupId, share: &Name) -> String {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let random = rand::random::<u64>();
-    format!("{REPLACED_PREFIX}{}-{seconds}-{random:016x}{}", end_of(path), mark_of(group, share))
+    format!(
+        "{REPLACED_PREFIX}{}-{seconds}-{random:016x}{}",
+        end_in_hidden_names(path),
+        mark_of(group, share)
+    )
 }
 
 /// The files in `top` that deliveries to `share` have replaced, and all that are staged. A rehearsal's group, and
@@ -86,9 +87,4 @@ pub fn search(top: &Path, matches: impl Fn(&str) -> bool) -> Vec<PathBuf> {
 
 fn mark_of(group: GroupId, share: &Name) -> String {
     format!("-{}", &blake3::hash(format!("{group} {share}").as_bytes()).to_hex()[..12])
-}
-
-fn end_of(path: &SharePath) -> &str {
-    let name = path.name();
-    &name[name.ceil_char_boundary(name.len().saturating_sub(NAME_BYTES))..]
 }

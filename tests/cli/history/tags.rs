@@ -71,6 +71,35 @@ fn a_tag_needs_a_mirror_and_a_later_mirror_copies_its_version() {
 }
 
 #[test]
+fn a_tag_keeps_the_files_that_deliveries_replace_before_its_mirror_is_back() {
+    let cluster = studio();
+    let (admin, ana) = (cluster.admin(), cluster.agent(1));
+    grant_edit(&cluster, "agent-1", "a");
+    ana.ok("get reel ana --delete");
+    cluster.stop("peer-1");
+    let deliver = |paths: &[&str], take: &str| {
+        paths.iter().for_each(|it| write(cluster.path("ana").join(it), format!("{take} {it}")));
+        ana.ok("submit ana --delete");
+    };
+    deliver(&["a/one"], "take 1");
+    deliver(&["a/one", "a/caf\u{e9}/deep/three"], "take 2");
+    admin.refused(6, "tag reel review");
+    std::fs::remove_dir_all(cluster.path("ana/a/caf\u{e9}")).unwrap();
+    deliver(&["a/one"], "take 3");
+    deliver(&["a/one"], "take 4");
+    assert_says(&admin.refused(6, "prune reel --keep 1 --last-copy"), &["peer-1 is not serving"]);
+
+    cluster.restart("peer-1");
+    crate::common::eventually("the mirror has the version", || {
+        (admin.json("tag reel")[0]["mirrors"] == 1).then_some(())
+    });
+    admin.ok("revert reel --to review");
+    for path in ["a/one", "a/caf\u{e9}/deep/three"] {
+        assert_eq!(admin.ok(&format!("cat reel {path}")), format!("take 2 {path}"));
+    }
+}
+
+#[test]
 fn a_prune_by_age_keeps_the_version_of_that_time_and_says_which() {
     let cluster = studio();
     let admin = cluster.admin();

@@ -17,7 +17,7 @@ use super::layout::ShareDir;
 use super::problems::{self, Note, Problem};
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError, recent, renamed};
+use super::{Library, LibraryError, recent, renamed, replaced};
 use crate::Wait;
 use crate::fault::Fault;
 use crate::range::Blocks;
@@ -112,7 +112,7 @@ impl Library {
     /// same path in the newest version. Those keep an older version served after its folder has moved,
     /// or its tree was stored anew. Last it tries the [`recent`] copies, and the file's own path in an adopted
     /// folder, as the inventory names only one of several equal files. A delivered file may just have got its name. A file that has gone
-    /// may only have been [`renamed`].
+    /// may only have been [`renamed`], or [`replaced`] by a delivery.
     fn search(
         &self,
         share: ShareId,
@@ -144,7 +144,8 @@ impl Library {
             }
         }
         let Some((copy, fault)) = own else { return Ok(Search::NoCopy) };
-        let named = version.spelled(wanted.path)?.and_then(|it| copy.named(&it));
+        let spelled = version.spelled(wanted.path)?;
+        let named = spelled.as_ref().and_then(|it| copy.named(it));
         let last = [Some(recent::of(&version.share_dir, &copy)), copy.at_own_path(), named];
         if let Some(file) = last.iter().flatten().find_map(|it| read(version, it).ok()) {
             return Ok(Search::Found(file));
@@ -154,6 +155,10 @@ impl Library {
             let moved = renamed::on_disk(&copy, wanted.path).and_then(|it| read(version, &it).ok());
             return Ok(moved.map_or(Search::Failed(copy, fault), Search::Found));
         };
+        let mut kept = spelled.iter().flat_map(|it| replaced::candidates(&copy, wanted.path, it));
+        if let Some(file) = kept.find_map(|it| read(version, &it).ok()) {
+            return Ok(Search::Found(file));
+        }
         let moved = renamed::copy_of(wanted.file, version, &newest);
         Ok(moved.and_then(|it| read(&newest, &it).ok()).map_or(Search::Superseded, Search::Found))
     }

@@ -30,6 +30,7 @@ mod problems;
 mod quick_open;
 pub mod recent;
 mod renamed;
+mod replaced;
 mod rereading;
 mod reused;
 pub(crate) mod run;
