@@ -150,9 +150,6 @@ def mirrors_have_what_was_waited_for(record: Record) -> Iterator[str]:
 def exports_work(record: Record) -> Iterator[str]:
     """Only a mirror that may be behind can lack a path or some files, and then it says which."""
     for line in record.lines["export"]:
-        # An open bug: see journal/bugs/export-takes-a-new-version-for-a-backup.md.
-        if not line["is_current"] and "if the home is from a backup" in line["told"]:
-            continue
         if line["code"] not in ([0] if line["is_current"] else [0, NO_SUCH_PATH, UNAVAILABLE]):
             yield f"{line['node']} exported with exit {line['code']}: {line['told'].strip()}"
 

@@ -142,12 +142,19 @@ impl Export<'_> {
     }
 
     /// A share may go back to an earlier version. So if the home and the store each have the other's
-    /// newest, neither is known to be the later.
+    /// newest, neither is known to be the later, unless the mirror was on its way from one to the other.
     fn require_one_newest(&self, all: &[Stored]) -> Result<(), Refusal> {
-        let in_store = Names(&Store(self.home).own_names(self.share)).versions(self.share);
+        let store = Store(self.home).own_names(self.share);
+        let in_store = Names(&store).versions(self.share);
+        let has_moved_on = |own: &Stored| {
+            let now = ShareRecords::new(self.home).versions_at_hand(self.share);
+            now.is_ok_and(|it| it.first().is_some_and(|it| it.root != own.root))
+        };
         match (all.first(), in_store.split_first()) {
             (Some(own), Some((stored, earlier)))
-                if earlier.iter().any(|it| it.root == own.root) =>
+                if earlier.iter().any(|it| it.root == own.root)
+                    && !Names(&store).is_next(stored.root, own.root)
+                    && !has_moved_on(own) =>
             {
                 Err(Refusal::BadInput(format!(
                     "nothing was exported, as the newest version of `{}` is {} in the store and {} in \

@@ -17,6 +17,8 @@ use crate::store::Store;
 const MANIFESTS: &str = "manifests";
 /// A file with `GROUP NUMBER ROOT` of the newest version.
 const NUMBER: &str = "number";
+/// A file in that folder with `FROM TO`: the roots of the newest version, and of the one that was to follow it.
+const NEXT: &str = "next";
 /// A store has only one share.
 const ID: ShareId = 0;
 
@@ -120,14 +122,24 @@ impl Names<'_> {
         let (library, name, id) = share;
         let (second, all) = (Library::open(self.folder())?, Scope::everything());
         let mirrored = second.mirrored(name, ID, Vec::new())?;
+        let newest = second.newest(ID).ok().flatten();
+        if let Some(from) = newest.filter(|it| it.root != root) {
+            // Without it, an export only asks for the version.
+            fs::write(self.folder().join(NEXT), format!("{} {root}", from.root)).ok();
+        }
         if second.catalog(ID, root).is_err() {
-            let newest = second.newest(ID).ok().flatten().filter(|_| reuses);
-            let since = newest.map(|it| (it.root, &[][..]));
+            let since = newest.filter(|_| reuses).map(|it| (it.root, &[][..]));
             let manifest = library.manifest_for(id, root, &all, since)?;
             room.clone()(manifest.record_bytes())?;
             mirrored.record(&manifest)?;
         }
         Ok(mirrored.set_newest(root)?)
+    }
+
+    /// Whether [`Self::add`] has begun to make `root` the newest version, after `newest`.
+    pub fn is_next(&self, newest: Hash, root: Hash) -> bool {
+        fs::read_to_string(self.folder().join(NEXT))
+            .is_ok_and(|it| it == format!("{newest} {root}"))
     }
 
     /// Deletes them all if the manifest of `root` is damaged, so that [`Self::add`] begins anew.

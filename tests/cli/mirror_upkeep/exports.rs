@@ -41,6 +41,17 @@ fn the_disk_of_a_store_is_enough_for_an_export() {
 }
 
 #[test]
+fn a_mirror_that_has_stopped_amid_taking_a_version_exports_that() {
+    let cluster = mirrored(&[("a", 10)]);
+    let pointer = format!("{STORE}/.countdown-store/manifests/bound/0-newest");
+    shell(&cluster, &format!("cp {pointer} pointer; echo later > reel/b"));
+    cluster.admin().ok("share reel --name reel --wait");
+    cluster.stop("peer-1");
+    shell(&cluster, &format!("cp pointer {pointer}"));
+    assert_same_folders(&cluster.path("reel"), &cluster.export("peer-1", "reel"));
+}
+
+#[test]
 fn a_home_from_a_backup_does_not_export_a_version_that_was_since_undone() {
     let cluster = mirrored(&[("cut", 10)]);
     let admin = cluster.admin();
