@@ -67,7 +67,7 @@ In the first 9112 a steady reader's median wait was 0.2 to 0.6 s for seconds on 
 - Windows keep their leaves after the job ends, so a later `delegate` can be refused. `access` lists them as capabilities.
 
 **Previews** (build A). Three grantors with syncs of 80 ms were killed amid ten writers, five times. The previews were deleted from none, one or all. No acknowledged top-up was lost, and a stripped grantor was once seen recovering. With all three stripped that was luck, as it is three old disks.
-`grantor restore --dry-run` accepts a killed grantor's folder without its previews, though it may lack the last sync's entries.
+`grantor restore --dry-run` accepts a killed grantor's folder without its previews, though it may lack the last sync's entries. That is [since mended](bugs/restore-takes-a-folder-without-previews.md).
 
 **Sites.** The audit's two site rounds passed all 35 checks with seed 9201 and CUBIC, and 34 with 9204, BBR and five grantors. The failure is the writer's refusal above.
 

@@ -30,7 +30,7 @@ pub struct Restore {
     /// Take this device out of its present group, although that still works
     #[arg(long)]
     leave_group: bool,
-    /// Take a folder of release 0.4 or earlier, which cannot show that it has its newest log
+    /// Take a folder that cannot show that it has its newest log, as one of release 0.4 or earlier
     #[arg(long)]
     allow_old_folder: bool,
     /// List the backup's devices and what each would keep, and make no group
@@ -107,6 +107,11 @@ impl Restore {
         if backup.may_lack_its_end && !self.allow_old_folder {
             let why = "a folder of release 0.4 or earlier cannot show that it has its newest `log-` \
                        file; check that the copy is whole, then add --allow-old-folder";
+            bail!(Refusal::BadInput(why.into()));
+        }
+        if backup.lacks_previews && !self.allow_old_folder {
+            let why = "this copy lacks the `preview-` files, which may have the group's last changes; \
+                       copy the whole folder, or go without them by --allow-old-folder";
             bail!(Refusal::BadInput(why.into()));
         }
         Ok(backup)

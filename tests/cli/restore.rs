@@ -408,6 +408,9 @@ fn a_backup_that_is_cut_short_or_damaged_is_refused() {
         write(sandbox.path("bad"), bad);
         admin.refused(2, "grantor restore bad --dry-run");
     }
+    fs::remove_file(sandbox.path("backup/preview-0")).unwrap();
+    assert!(admin.refused(2, "grantor restore backup --dry-run").contains("`preview-` files"));
+    admin.ok("grantor restore backup --dry-run --allow-old-folder");
     let log = sandbox.path("backup/log-000000000000");
     let whole = fs::read(&log).unwrap();
     let used = whole.iter().rposition(|byte| *byte != 0).unwrap();

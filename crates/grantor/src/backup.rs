@@ -35,6 +35,8 @@ pub struct Backup {
     pub heading: Option<Heading>,
     /// It is a data folder of release 0.4 or earlier, which cannot show that it has its newest log.
     pub may_lack_its_end: bool,
+    /// It is a data folder without its previews, which may have the last changes that were acknowledged.
+    pub lacks_previews: bool,
 }
 
 /// Where and when a backup was taken.
@@ -83,7 +85,7 @@ impl Backup {
     pub fn from_file(file: impl Read + Seek) -> Result<Self, Refusal> {
         let (heading, ledger) = decode_file(file)?;
         let ledger = ledger.map_err(unreadable)?;
-        Ok(Self { ledger, heading: Some(heading), may_lack_its_end: false })
+        Ok(Self { ledger, heading: Some(heading), may_lack_its_end: false, lacks_previews: false })
     }
 
     /// Reads a copy of any one grantor's data folder, and may repair it.
@@ -92,9 +94,16 @@ impl Backup {
         if ending == LogEnding::CutShort {
             return Err(unreadable("its log is cut short"));
         }
+        let has_previews = countdown_storage::has_previews(&*folder).map_err(unreadable)?;
         let mut state = with_log(folder, async |log| log.replay().await).await?;
+        let is_old = !state.ledger.is_upgraded() || state.ledger.replays_format8();
         let ledger = state.ledger.upgrade_here().clone();
-        Ok(Self { ledger, heading: None, may_lack_its_end: ending == LogEnding::Unknown })
+        Ok(Self {
+            ledger,
+            heading: None,
+            may_lack_its_end: ending == LogEnding::Unknown,
+            lacks_previews: !has_previews && !is_old,
+        })
     }
 }
 

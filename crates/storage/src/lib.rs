@@ -46,7 +46,7 @@ pub use disk::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
 pub use file_disk::FileDisk;
 pub use format::SnapshotInfo;
 pub use format::{Register, is_log_or_snapshot};
-pub use recovery::{Condition, LogEnding, log_ending};
+pub use recovery::{Condition, LogEnding, has_previews, log_ending};
 #[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};
 pub use snapshot::{Chunks, Incoming, Snapshot};

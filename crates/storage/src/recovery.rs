@@ -10,7 +10,7 @@ use crate::entries::{Entries, Place};
 use crate::format::{self, DAMAGED_PREFIX, FILE_HEADER, FRAME_HEADER, Frame, Mark, Record};
 use crate::format::{SEGMENT_MAGIC, SNAPSHOT_PREFIX};
 use crate::writer::{History, Writer, cut_zeros};
-use crate::{Disk, DiskFile, Snapshot, previews};
+use crate::{Disk, DiskFile, Lane, Snapshot, previews};
 
 /// What [`Store::open`](crate::Store::open) found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,6 +109,13 @@ pub fn log_ending(disk: &dyn Disk) -> io::Result<LogEnding> {
         _ if rest.is_empty() => LogEnding::CutShort,
         _ => LogEnding::Whole,
     })
+}
+
+/// Whether a copy of a folder has the files of all previews. A store that has ever allowed them keeps those.
+pub fn has_previews(disk: &dyn Disk) -> io::Result<bool> {
+    let names = disk.list()?;
+    let has = |track| names.contains(&format::preview_name(track));
+    Ok((0..Lane::PREVIEWS.len()).all(has))
 }
 
 #[derive(Default)]
@@ -259,15 +266,16 @@ fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_folder()
 }
 
-/// Removes previews, retired segments, and snapshots that were replaced or never installed.
+/// Removes retired segments, and snapshots that were replaced or never installed. It empties the previews.
 fn remove_strays(disk: &dyn Disk, history: &History) -> io::Result<()> {
     let first = history.segments.front().map_or(0, |(number, _)| *number);
     let installed = history.snapshot.as_ref().map(|(name, _)| name);
     for name in disk.list()? {
         let retired = format::segment_number(&name).is_some_and(|number| number < first);
-        if retired || format::is_preview(&name) || (is_snapshot(&name) && Some(&name) != installed)
-        {
+        if retired || (is_snapshot(&name) && Some(&name) != installed) {
             disk.remove(&name)?;
+        } else if format::is_preview(&name) {
+            disk.create(&name)?;
         }
     }
     Ok(())
