@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `log` and `diff` in a share of a million files and 100,000 versions, and checks them.
+"""Times `log`, `diff` and `put` in a share of a million files and 100,000 versions, and checks them.
 
     cargo build --release --workspace --bins --example fill-history
     TMPDIR=/dev/shm python3 scripts/bench history target/release
@@ -59,6 +59,20 @@ def measure(binary: Path, homes: Path, last: int) -> None:
     timed("agent-1", "diff show 1")
 
 
+def time_puts(binary: Path, homes: Path, writes: str) -> None:
+    """The first also has the receiver list its library."""
+    frame, times = homes.parent / "frame", ""
+    for take in range(1 + RUNS):
+        frame.write_text(f"take {take}")
+        line = ["put", writes, str(frame), "--path", f"shots/sh500/new-{take}"]
+        began = time.monotonic()
+        subprocess.run(
+            [binary, "--home", homes / "agent-1", *line], capture_output=True, check=True
+        )
+        times += f"{1000 * (time.monotonic() - began):6.0f} "
+    print(f"{times}ms  agent-1  put of one file", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("target", type=Path, help="the folder with `countdown` and `examples`")
@@ -86,6 +100,7 @@ def main() -> None:
         fill = binary.parent / "examples/fill-history"
         subprocess.run([fill, homes / "admin", writes, str(args.versions - 1)], check=True)
         measure(binary, homes, args.versions)
+        time_puts(binary, homes, writes)
 
 
 if __name__ == "__main__":

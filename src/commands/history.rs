@@ -9,6 +9,7 @@ use countdown_model::history::{
 };
 use countdown_model::{Name, Refusal, Scope, SharePath, escape};
 use indicatif::HumanBytes;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::version::TypedVersion;
@@ -80,14 +81,8 @@ impl Diff {
         typed.tell(to, context.out);
         let is_unknown = changes.iter().any(|it| it.1.is_none()) && from.number < to.number;
         if context.out.json {
-            let change = |(change, credit): &(Change, Option<Credit>)| {
-                let mut value = described_change(change);
-                value["number"] = json!(credit.as_ref().map(|it| it.number));
-                value["by"] = json!(credit.as_ref().map_or(&[][..], |it| &it.by));
-                value
-            };
-            let changes = Vec::from_iter(changes.iter().map(change));
-            let value = json!({"from": described(from), "to": described(to), "changes": changes});
+            let changes = Vec::from_iter(changes.iter().map(credited));
+            let value = DescribedDiff { changes, from: described(from), to: described(to) };
             return context.out.result(&value, "");
         }
         let rows = folded(changes.iter().map(|it| (&it.0, it.1.as_ref().map(|it| &it.by))));
@@ -219,11 +214,41 @@ fn described_entry(Entry { version, cause, tags, works, listing }: &Entry) -> Va
     value
 }
 
-pub fn described_change(Change { path, how, what }: &Change) -> Value {
+/// A diff may have a million changes, and a [`Value`] for each would take longer than finding them.
+#[derive(Serialize)]
+struct DescribedDiff<'a> {
+    changes: Vec<Credited<'a>>,
+    from: Value,
+    to: Value,
+}
+
+#[derive(Serialize)]
+struct Credited<'a> {
+    #[serde(flatten)]
+    change: DescribedChange<'a>,
+    number: Option<u64>,
+    by: &'a [Name],
+}
+
+#[derive(Serialize)]
+pub struct DescribedChange<'a> {
+    path: &'a str,
+    change: How,
+    r#type: &'static str,
+    bytes: Option<u64>,
+    files: Option<u64>,
+}
+
+fn credited((change, credit): &(Change, Option<Credit>)) -> Credited<'_> {
+    let (number, by) = credit.as_ref().map(|it| (it.number, &it.by[..])).unzip();
+    Credited { change: described_change(change), number, by: by.unwrap_or_default() }
+}
+
+pub fn described_change(Change { path, how, what }: &Change) -> DescribedChange<'_> {
     let (kind, bytes, files) = match *what {
         What::File { bytes } => ("file", Some(bytes), None),
         What::Link => ("link", None, None),
         What::Folder { files, bytes } => ("folder", Some(bytes), Some(files)),
     };
-    json!({"path": path.as_str(), "change": how, "type": kind, "bytes": bytes, "files": files})
+    DescribedChange { path: path.as_str(), change: *how, r#type: kind, bytes, files }
 }

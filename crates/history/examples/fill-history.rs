@@ -19,7 +19,7 @@ use countdown_wire::Home;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
-/// Each new pack lists the share's directory, so versions share packs and get their records last.
+/// Each new pack is synced, so versions share packs and get their records last.
 const VERSIONS_IN_PACK: usize = 20;
 
 /// A few of the 1,000 shots are far busier than the rest, and the last never changes.

@@ -51,13 +51,13 @@ impl View {
         mut numbers: std::ops::Range<u64>,
     ) -> Result<HashMap<SharePath, Credit>, Refusal> {
         let mut credits = HashMap::new();
+        let sought = Arc::new(Sought::new(changes.iter().map(|it| it.path.clone()).collect()));
         for _ in 0..MOST_COMPARED / AT_ONCE {
             let open = changes.iter().map(|it| &it.path).filter(|it| !credits.contains_key(*it));
-            let sought = Arc::new(Sought::new(open.cloned().collect()));
-            if sought.paths.is_empty() || numbers.is_empty() {
+            let (paths, sought) = (cover(open.cloned()), sought.clone());
+            if paths.is_empty() || numbers.is_empty() {
                 break;
             }
-            let paths = cover(sought.paths.iter().cloned());
             let found = self.search(&paths, numbers.clone(), AT_ONCE).await?;
             numbers.end = found.next.unwrap_or(0);
             let compare = move |own: &Self| {

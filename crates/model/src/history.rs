@@ -244,16 +244,20 @@ pub fn require_tag(name: &Name) -> Result<(), Refusal> {
 pub fn cover(paths: impl IntoIterator<Item = SharePath>) -> Vec<SharePath> {
     /// A [`Question`] must fit a stranger's frame.
     const MOST_BYTES: usize = 8 << 10;
-    let mut paths = BTreeSet::from_iter(paths);
-    while paths.len() > SEARCHED_PATHS
-        || paths.iter().map(|it| it.as_str().len()).sum::<usize>() > MOST_BYTES
-    {
-        let deepest = paths.iter().map(|it| it.parts().count()).max();
-        let shorten = |it: SharePath| match Some(it.parts().count()) == deepest {
-            true => it.parent().unwrap_or_default(),
-            false => it,
-        };
-        paths = paths.into_iter().map(shorten).collect();
-    }
-    paths.into_iter().collect()
+    let paths = Vec::from_iter(paths);
+    let cut_at = |depth: usize| {
+        let (mut cut, mut bytes) = (BTreeSet::new(), 0);
+        for path in &paths {
+            let top = path.lineage().take(depth + 1).last().unwrap_or_default();
+            bytes += if cut.insert(top) { top.len() } else { 0 };
+            if cut.len() > SEARCHED_PATHS || bytes > MOST_BYTES {
+                return None;
+            }
+        }
+        Some(cut)
+    };
+    let deepest = paths.iter().map(|it| it.parts().count()).max().unwrap_or(0);
+    let cut = (0..=deepest).rev().find_map(cut_at).expect("the top alone fits");
+    let path = |it| SharePath::canonical(it).unwrap_or_default();
+    BTreeSet::from_iter(cut.into_iter().map(path)).into_iter().collect()
 }

@@ -15,7 +15,7 @@ use super::disk::{Status, Tree, blames_the_path};
 use super::hashing::{Hasher, Job};
 use super::inventory::{DISTRUSTED, Hashes};
 use super::lacking::{Files, Mirrored, Survey};
-use super::layout::{self, TREES};
+use super::layout::TREES;
 use super::scan::{Item, Scanner};
 use super::stored_version::StoredVersion;
 use super::{Adopted, Library, LibraryError, Origin, Progress, on_threads_for};
@@ -103,13 +103,13 @@ impl Mirrored<'_> {
     pub fn give_up_on(&self, lacking: &Files) -> Result<(), LibraryError> {
         for batch in lacking.chunks(BATCH_FILES) {
             let _alone = self.share_dir.lock()?;
-            let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
+            let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.tree_packs());
             // A delivered file may have got its name since it was looked for.
             let known = batch.iter().filter_map(|(path, entry)| {
                 inventory.get(*entry).filter(|it| !it.has_got_name(path))
             });
             let lost =
-                known.filter(|it| !it.has_tree(&packs) || !it.is_untouched(&SharePath::root()));
+                known.filter(|it| !packs.have_tree_of(it) || !it.is_untouched(&SharePath::root()));
             inventory.distrust(lost.collect());
         }
         Ok(())
@@ -155,7 +155,7 @@ impl Mirrored<'_> {
         lacking: &[&(SharePath, FileEntry)],
         whence: Whence,
     ) -> Result<Vec<Candidate>, LibraryError> {
-        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
+        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.tree_packs());
         let site_of = |path: &SharePath, entry: FileEntry| {
             let object = inventory.object(entry.hash);
             let Whence::LastPlace = whence else { return Some(object) };
@@ -163,7 +163,7 @@ impl Mirrored<'_> {
             if copy.has_got_name(path) {
                 return Some(copy.spot.site.spelled(Some(path.as_str())));
             }
-            let is_sound = copy.has_tree(&packs) && copy.is_untouched(&SharePath::root());
+            let is_sound = packs.have_tree_of(&copy) && copy.is_untouched(&SharePath::root());
             Some(copy.spot.site).filter(|site| !is_sound && *site != object)
         };
         let candidate = |&&(ref path, entry): &&(SharePath, FileEntry)| {
@@ -198,7 +198,7 @@ impl Mirrored<'_> {
             Whence::Store => Origin::Store,
             Whence::LastPlace | Whence::Folder(_) => Origin::Unknown,
         };
-        let pack = layout::next_number(&self.share_dir.packs(&TREES)?);
+        let pack = self.share_dir.next_pack(&TREES)?;
         let jobs =
             candidates.iter_mut().map(|it| Job { site: &it.site, tree: None, item: &mut it.item });
         let is_missing = |error: &_| durable::is_lost(error) || blames_the_path(error);

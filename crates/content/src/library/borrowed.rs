@@ -9,7 +9,6 @@ use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use super::copy::FileCopy;
 use super::lacking::{Files, Mirrored};
-use super::layout::TREES;
 use super::rereading::{Pass, Rereader};
 use super::suspects::Suspects;
 use super::{LibraryError, problems};
@@ -48,7 +47,7 @@ impl Mirrored<'_> {
         let version = &self.library.bound_version(self.share, newest)?;
         let reader = Rereader { version, pass: Pass::Fast, after_read };
         let suspects = Suspects::of(&self.share_dir, problems::list(&self.share_dir)?);
-        let (packs, top) = (self.share_dir.packs(&TREES)?, SharePath::root());
+        let (packs, top) = (self.share_dir.tree_packs(), SharePath::root());
         let is_safe = |path, copy: FileCopy| {
             !suspects.include(&top, &copy) && !self.is_borrowed(path, &copy, &reader)
         };

@@ -16,7 +16,7 @@ use rustix::fs::FileType;
 
 use super::copy::FileCopy;
 use super::disk::Status;
-use super::layout::{TREES, has_stores};
+use super::layout::has_stores;
 use super::marks::Disks;
 use super::rereading::{Pass, Rereader, THREADS};
 use super::stored_version::StoredVersion;
@@ -74,8 +74,8 @@ impl Library {
     ) -> bool {
         let is_excepted = |path: &SharePath| except.is_some_and(|it| it.covers(path));
         let share_dir = &version.share_dir;
-        let (Ok(()), Ok(packs), Ok(mut notes)) =
-            (share_dir.refresh(), share_dir.packs(&TREES), problems::list(share_dir))
+        let (Ok(()), packs, Ok(mut notes)) =
+            (share_dir.refresh(), share_dir.tree_packs(), problems::list(share_dir))
         else {
             return false;
         };
@@ -84,7 +84,7 @@ impl Library {
         let is_held = |file: Result<(SharePath, FileEntry, _), Fault>| {
             let Ok((path, entry, own)) = file else { return false };
             let is_intact = |copy: FileCopy| {
-                copy.has_tree(&packs) && !suspects.include(&path, &copy) && counts(&path, &copy)
+                packs.have_tree_of(&copy) && !suspects.include(&path, &copy) && counts(&path, &copy)
             };
             !scope.covers(&path)
                 || is_excepted(&path)

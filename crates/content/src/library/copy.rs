@@ -119,11 +119,6 @@ impl FileCopy {
         FileTree::of(self.entry.size).stored_bytes()
     }
 
-    /// Whether its tree, if it needs one, is among the sorted `packs`.
-    pub fn has_tree(&self, packs: &[u32]) -> bool {
-        self.tree_bytes() == 0 || packs.binary_search(&self.spot.pack).is_ok()
-    }
-
     /// Whether no file has its name any more.
     pub fn is_gone(&self, path: &SharePath) -> bool {
         self.status(path)

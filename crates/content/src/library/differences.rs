@@ -1,16 +1,18 @@
-//! Compares two stored versions. It loads only the folders whose hashes differ.
+//! Compares two stored versions. It loads only the folders whose hashes differ, and of those only the chunks.
 
 use std::cmp::Ordering;
+use std::iter::{Peekable, Zip};
+use std::vec::IntoIter;
 
 use countdown_model::SharePath;
 use countdown_model::history::Touched;
 
-use super::stored_version::Handle;
+use super::stored_folder::{Address, Held, Rows, StoredFolder};
+use super::stored_version::StoredVersion;
 use super::{Catalog, LibraryError};
+use crate::Kind;
 use crate::fault::Fault;
 use crate::row::Row;
-use crate::tree::Node;
-use crate::{Kind, Wait};
 
 /// A name whose file or link is not the same in two versions, or a folder that may have such a name.
 pub struct Difference<'a> {
@@ -32,9 +34,8 @@ pub enum Next {
     Stop,
 }
 
-/// One version's folder, with the position of its next row.
-#[derive(Clone, Copy)]
-struct Side<'a>(Option<Handle<'a>>, usize);
+/// The rows of one version's folder that are yet to be compared.
+type Side = Peekable<Zip<IntoIter<Row>, IntoIter<Held>>>;
 
 impl Catalog {
     /// Visits what differs from the version `earlier`, or without one all that it has. A folder
@@ -44,8 +45,7 @@ impl Catalog {
         earlier: Option<&Self>,
         visit: impl FnMut(Difference) -> Next,
     ) -> Result<(), LibraryError> {
-        let from = earlier.map(|it| it.told(it.0.top(Wait::Yes))).transpose()?;
-        self.told(self.0.top(Wait::Yes).and_then(|to| compare(from, to, visit)))
+        self.told(compare([earlier.map(|it| &*it.0), Some(&self.0)], visit))
     }
 
     /// The filter of those paths. Where they are too many for it, it has their upper levels.
@@ -69,15 +69,15 @@ impl Catalog {
     }
 }
 
-fn compare<'a>(
-    from: Option<Handle<'a>>,
-    to: Handle<'a>,
+fn compare(
+    versions: [Option<&StoredVersion>; 2],
     mut visit: impl FnMut(Difference) -> Next,
 ) -> Result<(), Fault> {
-    let mut open = vec![(SharePath::root(), Side(from, 0), Side(Some(to), 0))];
-    while let Some((folder, from, to)) = open.last_mut() {
-        let order = match (from.row(), to.row()) {
-            (Some(old), Some(new)) => old.name.cmp(&new.name),
+    let tops = versions.map(|it| it.map(|it| (it, it.top_address())));
+    let mut open = vec![(SharePath::root(), enter(tops, &SharePath::root())?)];
+    while let Some((folder, [from, to])) = open.last_mut() {
+        let order = match (from.peek(), to.peek()) {
+            (Some(old), Some(new)) => old.0.name.cmp(&new.0.name),
             (Some(_), None) => Ordering::Less,
             (None, Some(_)) => Ordering::Greater,
             (None, None) => {
@@ -85,22 +85,44 @@ fn compare<'a>(
                 continue;
             }
         };
-        let (old, new) = (from.pass_if(order.is_le()), to.pass_if(order.is_ge()));
-        let Some(row) = new.row().or(old.row()).filter(|_| !are_same(old.row(), new.row())) else {
-            continue;
-        };
+        let both = [from.next_if(|_| order.is_le()), to.next_if(|_| order.is_ge())];
+        let [old, new] = both.each_ref().map(|it| it.as_ref().map(|it| &it.0));
+        let Some(row) = new.or(old).filter(|_| !are_same(old, new)) else { continue };
         let path = folder.join(&row.name)?;
-        let totals = new.folder().or(old.folder()).map(|(it, at)| it.totals_below(at));
+        let folders = [0, 1].map(|side| match &both[side] {
+            Some((_, Held::Folder(below))) => Some((versions[side]?, below.address)),
+            _ => None,
+        });
+        let totals = folders[1].or(folders[0]).map(|(version, at)| version.totals_of(at));
         let totals = totals.transpose()?.unwrap_or_default();
-        let [from, to] = [old, new].map(|it| it.row().map(|it| it.target.kind()));
+        let [from, to] = [old, new].map(|it| it.map(|it| it.target.kind()));
         let (spelled, below) = (row.spelled(), (totals.files, totals.bytes));
         match visit(Difference { path: path.clone(), from, to, spelled, below }) {
-            Next::Enter => open.push((path, old.inside()?, new.inside()?)),
+            Next::Enter => open.push((path.clone(), enter(folders, &path)?)),
             Next::Skip => {}
             Next::Stop => break,
         }
     }
     Ok(())
+}
+
+/// The rows that may differ between two versions' `folders` at `path`.
+fn enter(
+    folders: [Option<(&StoredVersion, Address)>; 2],
+    path: &SharePath,
+) -> Result<[Side; 2], Fault> {
+    let side = |(rows, held): Rows| rows.into_iter().zip(held).peekable();
+    if let [Some((one, Address::Stored(old, _))), Some((other, Address::Stored(new, _)))] = folders
+        && one.share_dir.dir == other.share_dir.dir
+        // Otherwise one may be damaged, and mended elsewhere.
+        && let Ok(rows) = StoredFolder::unshared_rows(&one.share_dir, [old, new], path)
+    {
+        return Ok(rows.map(side));
+    }
+    let [from, to] = folders.map(|it| it.map(|(version, at)| version.load(at, path.clone())));
+    let rows =
+        |it: Option<StoredFolder>| it.map(|it| (it.folder.rows, it.held)).unwrap_or_default();
+    Ok([from.transpose()?, to.transpose()?].map(rows).map(side))
 }
 
 fn are_same(old: Option<&Row>, new: Option<&Row>) -> bool {
@@ -109,27 +131,5 @@ fn are_same(old: Option<&Row>, new: Option<&Row>) -> bool {
         Some((Folder(old), Folder(new))) => old == new,
         Some((old, new)) => Kind::are_same(Some(&old.kind()), Some(&new.kind())),
         None => false,
-    }
-}
-
-impl<'a> Side<'a> {
-    fn row(self) -> Option<&'a Row> {
-        self.0?.folder().rows.get(self.1)
-    }
-
-    /// Moves on, and returns the side as it was. Otherwise returns an empty one.
-    fn pass_if(&mut self, has_the_name: bool) -> Self {
-        let passed = if has_the_name { *self } else { Self(None, 0) };
-        self.1 += usize::from(has_the_name);
-        passed
-    }
-
-    /// Where its row is, if that is a folder.
-    fn folder(self) -> Option<(Handle<'a>, usize)> {
-        self.row().filter(|it| it.target.is_folder()).and(self.0).map(|it| (it, self.1))
-    }
-
-    fn inside(self) -> Result<Self, Fault> {
-        Ok(Self(self.folder().map(|(it, at)| it.below(at)).transpose()?, 0))
     }
 }

@@ -35,7 +35,8 @@ impl Library {
     /// The versions that are served to capabilities for `share`, the newest first, and then by when
     /// they were last stored.
     pub fn versions(&self, share: ShareId) -> Result<Vec<Hash>, LibraryError> {
-        let (mut roots, newest) = (self.layout.roots(share)?, self.layout.newest(share).ok());
+        // A version is bound before it becomes the newest.
+        let (newest, mut roots) = (self.layout.newest(share).ok(), self.layout.roots(share)?);
         roots.sort_by_cached_key(|root| {
             let share_dir = self.layout.bound(share, *root).ok().flatten();
             let stored =
@@ -64,6 +65,7 @@ impl Library {
     ) -> Result<u64, LibraryError> {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
+        share_dir.remove_drafts()?;
         let before = disk_used(&share_dir.dir);
         // The latest run's version is otherwise kept, as it may be about to be published.
         if share_dir.latest().ok().flatten().is_some_and(|latest| roots.contains(&latest)) {

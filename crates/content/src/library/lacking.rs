@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::copy::FileCopy;
 use super::inventory::Hashes;
-use super::layout::{ShareDir, TREES};
+use super::layout::{ShareDir, TreePacks};
 use super::rereading::{Pass, Rereader, THREADS};
 use super::stored_folder::{Address, Place};
 use super::{Library, LibraryError, on_own_threads, problems};
@@ -91,7 +91,7 @@ impl Mirrored<'_> {
         after_read: &(dyn Fn(u64) -> ControlFlow<()> + Sync),
     ) -> Result<Option<Files>, Refusal> {
         let Ok(version) = self.library.bound_version(self.share, root) else { return Ok(None) };
-        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
+        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.tree_packs());
         let Survey { reads, generation, whole_folders, read } = survey;
         if std::mem::replace(generation, inventory.generation()) != *generation {
             whole_folders.clear();
@@ -169,11 +169,11 @@ impl Mirrored<'_> {
         copy.is_within(&self.store, &self.adopted)
     }
 
-    /// The copy of `entry`, if it counts and is as it was hashed. `packs` are those of the trees.
-    pub(super) fn held(&self, entry: FileEntry, packs: &[u32]) -> Option<FileCopy> {
+    /// The copy of `entry`, if it counts and is as it was hashed.
+    pub(super) fn held(&self, entry: FileEntry, packs: &TreePacks) -> Option<FileCopy> {
         let copy = self.share_dir.inventory.get(entry);
         copy.filter(|it| {
-            self.counts(it) && it.has_tree(packs) && it.is_untouched(&SharePath::root())
+            self.counts(it) && packs.have_tree_of(it) && it.is_untouched(&SharePath::root())
         })
     }
 }

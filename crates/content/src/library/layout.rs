@@ -28,11 +28,13 @@ use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use countdown_model::{Hash, Name, ShareId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::LibraryError;
+use super::copy::FileCopy;
 use super::inventory::Inventory;
 use super::small_files::{is_draft, names_in, read, remove, write};
 use crate::codec::Format;
@@ -63,7 +65,7 @@ pub struct Layout {
     dir: PathBuf,
     /// The folder above the library's name.
     home: Arc<Path>,
-    inventories: Mutex<HashMap<Name, Arc<Inventory>>>,
+    shares: Mutex<HashMap<Name, ShareDir>>,
 }
 
 /// The folder of one share.
@@ -73,6 +75,34 @@ pub struct ShareDir {
     pub dir: PathBuf,
     pub inventory: Arc<Inventory>,
     home: Arc<Path>,
+    listed: Arc<Listed>,
+}
+
+/// What a library has learned by listing a share's folder. That has files of every version, so it is done once.
+#[derive(Default)]
+struct Listed {
+    has_removed_drafts: AtomicBool,
+    /// By suffix, the number that the last new pack got.
+    last_packs: Mutex<HashMap<&'static str, u32>>,
+}
+
+/// Tells which packs of trees a share has. It looks for each once.
+pub struct TreePacks {
+    share_dir: ShareDir,
+    known: RwLock<HashMap<u32, bool>>,
+}
+
+impl TreePacks {
+    /// Whether the tree of `copy` is there, if it needs one.
+    pub fn have_tree_of(&self, copy: &FileCopy) -> bool {
+        copy.tree_bytes() == 0 || self.has(copy.spot.pack)
+    }
+
+    fn has(&self, number: u32) -> bool {
+        let known = self.known.read().get(&number).copied();
+        let look = || self.share_dir.pack(&TREES, number).exists();
+        known.unwrap_or_else(|| *self.known.write().entry(number).or_insert_with(look))
+    }
 }
 
 impl Layout {
@@ -83,7 +113,7 @@ impl Layout {
         let home = std::path::absolute(dir).map_err(LibraryError::store(dir))?;
         let home = home.with_file_name("").into();
         let dir = dir.canonicalize().map_err(LibraryError::store(dir))?;
-        Ok(Self { dir, home, inventories: Mutex::default() })
+        Ok(Self { dir, home, shares: Mutex::default() })
     }
 
     pub fn lies_within(&self, folder: &Path) -> bool {
@@ -103,10 +133,13 @@ impl Layout {
     }
 
     pub fn share_dir(&self, name: &Name) -> ShareDir {
-        let dir = self.dir.join("shares").join(name.as_str());
-        let new = || Arc::new(Inventory::new(dir.join("inventory")));
-        let inventory = self.inventories.lock().entry(name.clone()).or_insert_with(new).clone();
-        ShareDir { name: name.clone(), dir, inventory, home: self.home.clone() }
+        let new = || {
+            let dir = self.dir.join("shares").join(name.as_str());
+            let (inventory, home) =
+                (Inventory::new(dir.join("inventory")).into(), self.home.clone());
+            ShareDir { name: name.clone(), dir, inventory, home, listed: Arc::default() }
+        };
+        self.shares.lock().entry(name.clone()).or_insert_with(new).clone()
     }
 
     /// The folder of all shares' stores, as it is now reached without links.
@@ -207,15 +240,23 @@ impl ShareDir {
         self.inventory.refresh(&self.store())
     }
 
-    /// Waits for other writers, and removes what a killed one left. Held until the file is dropped.
+    /// Waits for other writers, and the first time removes what a killed one left. Held until the file is dropped.
     /// Every draft in the share's folder must be written under it, or it is taken for such a leftover.
     pub fn lock(&self) -> Result<File, LibraryError> {
         create_dir(&self.withdrawn())?;
         let held = lock(&self.dir)?;
+        if !self.listed.has_removed_drafts.swap(true, Relaxed) {
+            self.remove_drafts()?;
+        }
+        Ok(held)
+    }
+
+    /// Call it under the lock.
+    pub(super) fn remove_drafts(&self) -> Result<(), LibraryError> {
         for draft in names_in(&self.dir)?.iter().filter(|name| is_draft(name)) {
             fs::remove_file(self.dir.join(draft)).map_err(LibraryError::store(&self.dir))?;
         }
-        Ok(held)
+        Ok(())
     }
 
     pub fn version(&self, root: Hash) -> PathBuf {
@@ -265,6 +306,25 @@ impl ShareDir {
         let mut packs: Vec<u32> = names_in(&self.dir)?.iter().filter_map(number).collect();
         packs.sort_unstable();
         Ok(packs)
+    }
+
+    /// A number that no pack has. Call it under the lock.
+    pub(super) fn next_pack(&self, kind: &Packs) -> Result<u32, LibraryError> {
+        let mut last_packs = self.listed.last_packs.lock();
+        let mut number = match last_packs.get(kind.suffix) {
+            Some(last) => *last,
+            None => self.packs(kind)?.last().copied().unwrap_or(0),
+        };
+        let is_taken = |number| self.pack(kind, number).try_exists();
+        while number < u32::MAX && is_taken(number).map_err(LibraryError::store(&self.dir))? {
+            number += 1;
+        }
+        last_packs.insert(kind.suffix, number);
+        Ok(number)
+    }
+
+    pub fn tree_packs(&self) -> TreePacks {
+        TreePacks { share_dir: self.clone(), known: RwLock::default() }
     }
 
     pub fn withdrawn(&self) -> PathBuf {
@@ -331,11 +391,6 @@ pub(super) fn store_choice(home: &Path, name: &Name) -> PathBuf {
 pub fn has_stores(folder: &Path) -> bool {
     folder.join(STORES_MARK).exists()
         || (folder.ends_with(STORES) && folder.with_file_name("library/bound").exists())
-}
-
-/// The number that follows the sorted `packs`.
-pub(super) fn next_number(packs: &[u32]) -> u32 {
-    packs.last().map_or(0, |last| last.saturating_add(1))
 }
 
 /// `path` without links, as far as it exists. So a store's is the same while its disk is away.

@@ -10,7 +10,6 @@ use rayon::prelude::*;
 
 use super::inventory::Hashes;
 use super::lacking::Mirrored;
-use super::layout::TREES;
 use super::on_own_threads;
 use super::rereading::{Pass, Rereader, THREADS};
 use crate::FileEntry;
@@ -25,7 +24,7 @@ impl Mirrored<'_> {
     ) -> Result<bool, Refusal> {
         let completed = self.completed().map(|it| self.library.bound_version(self.share, it));
         let Some(Ok(completed)) = completed else { return Ok(true) };
-        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
+        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.tree_packs());
         let mut seen = Hashes::default();
         let old = files.filter(|(_, entry)| inventory.has_old_copy(entry.hash));
         let reused = Vec::from_iter(old.filter_map(|(path, entry)| {

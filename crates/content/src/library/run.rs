@@ -11,7 +11,7 @@ use super::choice::Chooser;
 use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::Tree;
 use super::hashing::Hasher;
-use super::layout::{self, ShareDir, TREES};
+use super::layout::{ShareDir, TREES, TreePacks};
 use super::scan::{Item, Scan, Scanner};
 use super::stored_folder::{Address, FolderWriter};
 use super::stored_version::StoredVersion;
@@ -25,7 +25,7 @@ pub struct Run {
     /// That of the copies in `folder`.
     pub site: Arc<Site>,
     pub tree: Tree,
-    packs: Vec<u32>,
+    packs: TreePacks,
     pub suspects: Suspects,
     _lock: File,
 }
@@ -37,7 +37,7 @@ impl Run {
         let share_dir = library.layout.share_dir(name);
         let _lock = share_dir.lock()?;
         let suspects = Suspects::of(&share_dir, problems::list(&share_dir)?);
-        let (packs, folder) = (share_dir.packs(&TREES)?, Arc::<Path>::from(folder));
+        let (packs, folder) = (share_dir.tree_packs(), Arc::<Path>::from(folder));
         let site = Site::new(folder.clone());
         Ok(Self { share_dir, folder, site, tree, packs, suspects, _lock })
     }
@@ -62,7 +62,7 @@ impl Run {
 
     /// Whether there is no reason to doubt `copy` of `path`, or its tree.
     pub fn trusts(&self, path: &SharePath, copy: &FileCopy) -> bool {
-        copy.has_tree(&self.packs) && !self.suspects.include(path, copy)
+        self.packs.have_tree_of(copy) && !self.suspects.include(path, copy)
     }
 
     /// Gives each file that is as `earlier` saw it the copy that it had there.
@@ -92,12 +92,7 @@ impl Run {
         origin: Origin,
         progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Hasher<'a>, LibraryError> {
-        Hasher::new(
-            &self.share_dir,
-            layout::next_number(&self.share_dir.packs(&TREES)?),
-            origin,
-            progress,
-        )
+        Hasher::new(&self.share_dir, self.share_dir.next_pack(&TREES)?, origin, progress)
     }
 
     /// Makes the version durable, and the one whose hashes the next run reuses.

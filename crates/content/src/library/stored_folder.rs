@@ -30,8 +30,9 @@ use tempfile::NamedTempFile;
 use super::LibraryError;
 use super::copy::{FileCopy, Site, Spot};
 use super::inode::Inode;
-use super::layout::{self, FOLDERS, ShareDir};
+use super::layout::{FOLDERS, ShareDir};
 use super::small_files::{self, Checksum, checksum};
+use crate::Modified;
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::fault::Fault;
 use crate::folder::{Folder, FolderKey, Totals};
@@ -53,6 +54,16 @@ pub struct StoredFolder {
     pub held: Vec<Held>,
     /// Its head and its chunks.
     pub places: Vec<Place>,
+}
+
+/// Rows in the order of their names, and what is held of each.
+pub(super) type Rows = (Vec<Row>, Vec<Held>);
+
+struct Head {
+    key: FolderKey,
+    modified: Option<Modified>,
+    count: usize,
+    chunks: Vec<Place>,
 }
 
 /// What this device has of a row.
@@ -149,25 +160,29 @@ impl StoredFolder {
     }
 
     fn read(share_dir: &ShareDir, head: Place, path: SharePath) -> Result<Self, Fault> {
-        let (mut packs, mut sites) = (HashMap::new(), Sites::new(share_dir));
-        let bytes = head.fetch(share_dir, &mut packs)?;
-        let mut body = Reader(&bytes);
-        let (key, modified) = FolderKey::read_with_time(&mut body)?;
-        let count = body.u32()? as usize;
-        let (mut rows, mut held) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let (mut places, mut site) = (vec![head], None);
-        while !body.0.is_empty() {
-            let place = Place::read(&mut body)?;
-            let chunk = place.fetch(share_dir, &mut packs)?;
-            let mut chunk = Reader(&chunk);
-            while !chunk.0.is_empty() {
-                let (row, _) = Row::read(&path, &mut chunk)?;
-                held.push(Held::read(&row, &mut sites, &mut site, &mut chunk)?);
-                rows.push(row);
-            }
-            places.push(place);
+        let mut packs = HashMap::new();
+        let Head { key, modified, count, chunks } = Head::read(share_dir, head, &mut packs)?;
+        let mut rows = (Vec::with_capacity(count), Vec::with_capacity(count));
+        read_chunks(share_dir, chunks.iter(), &path, &mut packs, &mut rows)?;
+        let places = [head].into_iter().chain(chunks).collect();
+        Ok(Self::new(path, Folder::new(key, modified, rows.0), rows.1, places))
+    }
+
+    /// The rows of two folders at `path`, but for the chunks that both have. So it costs what has changed.
+    pub(super) fn unshared_rows(
+        share_dir: &ShareDir,
+        heads: [Place; 2],
+        path: &SharePath,
+    ) -> Result<[Rows; 2], Fault> {
+        let (mut packs, mut rows) = (HashMap::new(), <[Rows; 2]>::default());
+        let one = Head::read(share_dir, heads[0], &mut packs)?.chunks;
+        let other = Head::read(share_dir, heads[1], &mut packs)?.chunks;
+        for ((own, others), rows) in [(&one, &other), (&other, &one)].into_iter().zip(&mut rows) {
+            let others = HashSet::<_>::from_iter(others.iter().map(|it| it.checksum));
+            let unshared = own.iter().filter(|it| !others.contains(&it.checksum));
+            read_chunks(share_dir, unshared, path, &mut packs, rows)?;
         }
-        Ok(Self::new(path, Folder::new(key, modified, rows), held, places))
+        Ok(rows)
     }
 
     /// The copy of the file at `position`, if this device was found to have one.
@@ -186,6 +201,44 @@ impl StoredFolder {
         let held = size_of_val(&*self.held) + below * size_of::<Below>();
         size_of::<Self>() + self.folder.memory() + held
     }
+}
+
+impl Head {
+    fn read(
+        share_dir: &ShareDir,
+        place: Place,
+        packs: &mut HashMap<u32, File>,
+    ) -> Result<Self, Fault> {
+        let bytes = place.fetch(share_dir, packs)?;
+        let mut body = Reader(&bytes);
+        let (key, modified) = FolderKey::read_with_time(&mut body)?;
+        let (count, mut chunks) = (body.u32()? as usize, Vec::new());
+        while !body.0.is_empty() {
+            chunks.push(Place::read(&mut body)?);
+        }
+        Ok(Self { key, modified, count, chunks })
+    }
+}
+
+/// Appends the rows in some `chunks` of the folder at `path`.
+fn read_chunks<'a>(
+    share_dir: &ShareDir,
+    chunks: impl Iterator<Item = &'a Place>,
+    path: &SharePath,
+    packs: &mut HashMap<u32, File>,
+    (rows, held): &mut Rows,
+) -> Result<(), Fault> {
+    let (mut sites, mut site) = (Sites::new(share_dir), None);
+    for place in chunks {
+        let chunk = place.fetch(share_dir, packs)?;
+        let mut chunk = Reader(&chunk);
+        while !chunk.0.is_empty() {
+            let (row, _) = Row::read(path, &mut chunk)?;
+            held.push(Held::read(&row, &mut sites, &mut site, &mut chunk)?);
+            rows.push(row);
+        }
+    }
+    Ok(())
 }
 
 impl Below {
@@ -339,7 +392,7 @@ impl Place {
 
 impl FolderWriter {
     pub fn new(share_dir: &ShareDir) -> Result<Self, LibraryError> {
-        let number = layout::next_number(&share_dir.packs(&FOLDERS)?);
+        let number = share_dir.next_pack(&FOLDERS)?;
         let path = share_dir.pack(&FOLDERS, number);
         let draft = small_files::empty_draft(&path).map_err(LibraryError::store(&path))?;
         let mut pack = BufWriter::with_capacity(1 << 20, draft);

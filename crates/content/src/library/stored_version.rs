@@ -401,14 +401,14 @@ impl StoredVersion {
         Ok(Handle { version: self, stored, wait })
     }
 
-    fn load(&self, address: Address, path: SharePath) -> Result<StoredFolder, Fault> {
+    pub(super) fn load(&self, address: Address, path: SharePath) -> Result<StoredFolder, Fault> {
         match address {
             Address::Stored(head, _) => StoredFolder::load(&self.share_dir, head, path),
             Address::Format1(number) => self.image().load(&self.share_dir, number, path),
         }
     }
 
-    fn totals_of(&self, address: Address) -> Result<Totals, Fault> {
+    pub(super) fn totals_of(&self, address: Address) -> Result<Totals, Fault> {
         match address {
             Address::Stored(_, totals) => Ok(totals),
             Address::Format1(number) => self.image().totals(&self.share_dir, number),
