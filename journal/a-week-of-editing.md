@@ -29,7 +29,7 @@ A throwaway program also played random weeks against a model of the share: three
 
 Reverting with no pin at all would have been shorter, but a prune could then take the files between the check and the commit. Letting every exact deletion through would have been shorter too. But an owner's `submit --delete` would then repeat a deletion that its `share` had made and someone had reverted, and a test now guards that.
 
-## Open
+## Left open then
 
 - [revert-stops-a-retake](bugs/revert-stops-a-retake.md), which a farm will meet first
 - [reverted-file-keeps-its-folder](bugs/reverted-file-keeps-its-folder.md)

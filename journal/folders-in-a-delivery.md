@@ -39,4 +39,4 @@ A link is named by a hash of its target, so it has a base as a file does. The re
 
 If the share has just what the writer's copy had, the file is staged. The commit then needs two things: the share still has that, and the folder's file is its own base or the share's. So the owner's unshared edit is never replaced, though that refusal comes only after the upload.
 
-A `put` with no base is refused there as before, as nothing says which of the two files it means to replace. So is a change where the folder has a link or a folder and the share has something else.
+A `put` with no base was still refused there, and so was a change where the folder has a link or a folder and the share has something else. [A later rule](a-folder-that-is-behind.md) covers those.

@@ -48,12 +48,10 @@ Those are model-labelled.
 
 ### Full mirrors
 
-- [An export takes a mirror's new version for a sign of a backup](export-takes-a-new-version-for-a-backup.md)
 - [A removal dismisses the only copy of a whole folder that was deleted](leaver-takes-the-only-mirror.md)
 - [A mirror that release 0.6 narrowed does not get its earlier versions back](narrowing-by-0-6-hides-earlier-versions.md)
 - [A mirror's last copy cannot be granted after a prune by release 0.6](prune-of-0-6-hides-the-last-copy.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
-- [A tag keeps no file that is replaced before a mirror has copied it](tag-outruns-its-mirror.md)
 
 ### On-demand mirrors
 
@@ -112,10 +110,7 @@ Those are model-labelled.
 
 ### Writes
 
-- [A folder that has left the share keeps its name taken at the receiver](folder-that-is-behind-keeps-a-name.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
-- [After a `revert`, a job cannot deliver to the reverted paths](revert-stops-a-retake.md)
-- [`submit --delete` leaves an empty folder where a `revert` has deleted a file](reverted-file-keeps-its-folder.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
 - [An owner's `share` does not know what its `submit` has sent](share-and-submit-forget-each-other.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
@@ -431,6 +426,7 @@ Those are model-labelled.
 - [Removing the lost server after a restore dismissed the mirror with its later work](restore-step-dismisses-the-later-work.md)
 - [A step of the restore publishes private files](restore-step-publishes-private-files.md)
 - [A trusted mirror copied nothing after a restore](restore-stops-trusted-mirror.md)
+- [A restore takes a grantor's folder that lacks its previews](restore-takes-a-folder-without-previews.md)
 - [After a restore, a stale folder could undo another owner's fix](restore-takes-others-version-for-own.md)
 - [A restore gave a removed device the shares that it published](restore-trusts-removed-publisher.md)
 - [After a restore, a running watch never published again](restore-watch-left-behind.md)
@@ -673,6 +669,7 @@ Those are model-labelled.
 - [Dismissed cache keeps its files](dismissed-cache-keeps-its-files.md)
 - [A dismissed mirror that became the publisher counted only after a restart](dismissed-mirror-that-publishes.md)
 - [An emptied note of damage hid the damage](empty-note-hides-damage.md)
+- [An export takes a mirror's new version for a sign of a backup](export-takes-a-new-version-for-a-backup.md)
 - [Exports into one folder at once give files the wrong bytes](exports-at-once-swap-files.md)
 - [Farm guide starts mirrors on loopback](farm-guide-starts-mirrors-on-loopback.md)
 - [A follower waited behind a mirror's stuck copy](follower-waits-behind-a-stuck-copy.md)
@@ -743,6 +740,7 @@ Those are model-labelled.
 - [One damaged record of a few bytes stopped a mirror](small-record-stops-mirror.md)
 - [A sparse copy of a file hid it from `--bytes`](sparse-twin-passes-the-disk-limit.md)
 - [A mirror's tree mixed two versions for good](stopped-mirror-leaves-mixed-tree.md)
+- [A tag keeps no file that is replaced before a mirror has copied it](tag-outruns-its-mirror.md)
 - [A laptop on a thin link could never publish many new files](thin-uplink-never-publishes.md)
 - [On a disk with no hard links, the tree kept old bytes](tree-without-links-keeps-old-bytes.md)
 - [Equal files and empty folders passed `mirror allow --bytes`](twins-pass-limit.md)
@@ -1225,6 +1223,7 @@ Those are model-labelled.
 - [A file's executable bit made it another's](executable-bit-disowned-a-file.md)
 - [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
 - [A receiver in `/media` refused the path `media/day1`](folder-named-as-the-top-is-refused.md)
+- [A folder that has left the share keeps its name taken at the receiver](folder-that-is-behind-keeps-a-name.md)
 - [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
 - [An heir never settled a lost receiver's retake](heir-never-settles-a-lost-receivers-retake.md)
@@ -1279,6 +1278,8 @@ Those are model-labelled.
 - [Jobs read half of a retake, and exit with 0](retake-is-read-half-old.md)
 - [A retake on exFAT or NFS lost the owner's save](retake-on-exfat-loses-a-save.md)
 - [A job that fetched its whole shot cannot replace an earlier try's frames](retried-job-cannot-replace.md)
+- [After a `revert`, a job cannot deliver to the reverted paths](revert-stops-a-retake.md)
+- [`submit --delete` leaves an empty folder where a `revert` has deleted a file](reverted-file-keeps-its-folder.md)
 - [A revoked writer was told that its own file's name was taken](revoked-retake-is-called-taken.md)
 - [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)

@@ -1,6 +1,6 @@
 # A folder that has left the share keeps its name taken at the receiver
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ A `revert` or a second owner deletes a folder. An artist makes an empty folder o
 
 [A delivery catches the folder up](../folders-in-a-delivery.md#a-folder-that-is-behind) only where that has a file or nothing.
 
-## A way to mend it
+## Fix
 
-The receiver could delete the old folder's files with the delivery, if each is as its record has it. This was not tried.
+[The receiver catches up at a delivery's paths](../a-folder-that-is-behind.md).
 
 ## Test
 
-`scripts/known-bugs/writes/folder-that-is-behind-keeps-a-name.py` is expected to fail.
+`what_another_owner_has_deleted_gives_way_to_any_kind` in `tests/cli/writes/behind.rs`.

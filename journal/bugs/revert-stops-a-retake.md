@@ -1,6 +1,6 @@
 # After a `revert`, a job cannot deliver to the reverted paths
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,12 +14,10 @@ A job's bad frames are reverted. Its retake exits with 2, also with `--replace -
 
 `revert` changes no folder, so the receiver's folder still has the bad frames. The receiver judges a change by the share only if the writer names the exact file that it replaces, as `submit` does. It judges a `put`, and every folder, by its own disk.
 
-## Earlier attempts
+## Fix
 
-None was built. Asking the share about every `put` would cost each farm's delivery a look-up, and leave folders as they are. The cure is for the receiver to bring its untouched files up to date, which would also give the reverted files a second copy.
-
-Until then, run `get --delete --replace` in the receiver's folder, move away the files that it names, and `share` the folder.
+[The receiver catches up at a delivery's paths](../a-folder-that-is-behind.md). A reverted file is no longer the job's own, so the retake needs `--replace`, and `--allow-revert` if it has the reverted bytes.
 
 ## Test
 
-`scripts/known-bugs/writes/revert-stops-a-retake.py` is expected to fail.
+`a_retake_follows_a_revert_and_the_bad_take_comes_back_only_if_asked` in `tests/cli/writes/behind.rs`.

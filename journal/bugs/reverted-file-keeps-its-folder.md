@@ -1,6 +1,6 @@
 # `submit --delete` leaves an empty folder where a `revert` has deleted a file
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ A `revert --delete` takes a folder away. An artist makes it again with another f
 
 The receiver's folder still has the reverted file, as in [revert-stops-a-retake](revert-stops-a-retake.md). `is_cleared` takes it for someone else's new file, for which a folder stays.
 
-## Earlier attempts
+## Fix
 
-None was built. It needs the same cure.
+[The receiver catches up at a delivery's paths](../a-folder-that-is-behind.md).
 
 ## Test
 
-`scripts/known-bugs/writes/reverted-file-keeps-its-folder.py` is expected to fail.
+`what_another_owner_has_deleted_gives_way_to_any_kind` in `tests/cli/writes/behind.rs`.

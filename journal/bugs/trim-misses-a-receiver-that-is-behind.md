@@ -16,10 +16,10 @@ The receiver lists its folder, and not the share.
 
 ## Fix
 
-The receiver lists the newest version's frames too. One that its folder lacks is deleted like any other, so the rule of publishing refuses the delivery with exit 2 until that folder is up to date. A writer without `--overwrite` learns one such name for each unit, as before. It costs one question to the grantors for each listing, and only with `--trim`.
+The receiver lists the newest version's frames too. One that its folder lacks is deleted like any other, which at first was refused until that folder was up to date, and [now goes through](../a-folder-that-is-behind.md). A writer without `--overwrite` learns one such name for each unit, as before. It costs one question to the grantors for each listing, and only with `--trim`.
 
 The first plan was for the commit to carry the ranges. That would also refuse a frame that another writer delivers between the listing and the commit. But such a frame equals one that came just after the trim, which must stay.
 
 ## Test
 
-`a_trim_fails_while_the_share_has_a_frame_that_the_receivers_folder_lacks` in `tests/cli/writes/retakes.rs`, with the newest version on either owner.
+`a_trim_deletes_a_frame_that_the_receivers_folder_lacks_or_fails` in `tests/cli/writes/retakes.rs`, with the newest version on either owner.

@@ -31,11 +31,12 @@ pub(super) async fn replaced(
         // What the receiver's folder has seen says nothing of a writer's copy.
         let mut blamed = proposal.merge.bringing_back(&found);
         blamed.retain(|it| batch.reverting(it) == Reverting::Refused);
+        undone.retain(|it| batch.reverting(it) != Reverting::Allowed);
+        blamed.extend(undone.iter().filter(|it| batch.writes(it)).cloned());
         if !blamed.is_empty() {
             let refusal = undoing(blamed.clone(), share);
             bail!(Undeliverable { refusal, blamed, is_outdated: true });
         }
-        undone.retain(|it| batch.reverting(it) != Reverting::Allowed);
     }
     if !undone.is_empty() && !may_revert {
         bail!(undoing(undone, share));
@@ -134,7 +135,8 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, out: Output) {
     note(behind.into_iter().collect(), &|paths| {
         format!(
             "this folder is behind at {paths}; nothing was published there, as the share has later \
-             changes. `get --delete` fetches those, and --allow-revert with a --path undoes them"
+             changes. To fetch those, move away this folder's files there and run `get --delete`. \
+             --allow-revert with a --path undoes them"
         )
     });
     if start.live().is_some_and(|it| it.appointments.iter().all(|it| it.0 == start.myself.name)) {

@@ -11,8 +11,8 @@ use countdown_mirror::{Awaited, SilentMirrors, find_unmirrored, nudge};
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, Scope, SharePath};
-use countdown_publishing::{Excludes, Sharing};
-use countdown_receiver::{Batch, Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
+use countdown_publishing::{Excludes, Had, Sharing};
+use countdown_receiver::{Batch, Confirm, Hashes, Lag, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
 use futures::future::join_all;
 use tokio::runtime::Handle;
@@ -21,6 +21,7 @@ use tokio::task::spawn_blocking;
 use super::Share;
 use super::changes::Undeliverable;
 use super::hashes::{found_of, newest_frames, newest_hashes};
+use super::lag::lag_at;
 use super::round::{Round, proposal};
 use super::turn::PublishingTurn;
 use crate::context::Context;
@@ -62,6 +63,19 @@ impl Owner for Deliveries {
         let (own, name) = (self.clone(), share.clone());
         on_a_thread(async move || newest_hashes(&own.context, &own.client, &name, &paths).await)
             .await
+    }
+
+    async fn lag(
+        &self,
+        share: &Name,
+        folder: &Path,
+        paths: Vec<SharePath>,
+    ) -> Result<Lag, Refusal> {
+        let (own, name, folder) = (self.clone(), share.clone(), folder.to_owned());
+        on_a_thread(async move || {
+            lag_at((&own.context, &own.client, &own.library), (&name, &folder), paths).await
+        })
+        .await
     }
 
     async fn frames(&self, share: &Name, frames: Scope) -> Result<Vec<SharePath>, Refusal> {
@@ -166,6 +180,16 @@ impl Publisher for InTurn {
             Ok(Ok(Box::new(confirm) as Confirm))
         })
         .await?
+    }
+
+    async fn note_left(&self, left: Vec<(SharePath, Had)>) -> Result<(), Refusal> {
+        let (Deliveries { client, library, .. }, name, folder) =
+            (self.owner.clone(), self.share.clone(), self.folder.clone());
+        on_a_thread(async move || {
+            let group = client.group().roster().group;
+            Ok(Sharing::new(&library).note_left((&name, &folder, group), &left)?)
+        })
+        .await
     }
 
     async fn record(&self, placed: Vec<(SharePath, Action)>) -> Result<(), Refusal> {

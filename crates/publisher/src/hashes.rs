@@ -1,11 +1,12 @@
 //! Looks up paths in a share's newest version, wherever that is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use countdown_client::{Client, Listed};
 use countdown_content::{FileEntry, Kind};
 use countdown_model::delivery::{Content, link_hash};
+use countdown_model::query::ShareView;
 use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_receiver::{Found, Hashes};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,7 +26,20 @@ pub(super) async fn newest_hashes(
     name: &Name,
     paths: &[SharePath],
 ) -> Result<Hashes> {
-    in_newest(context, client, name, async |newest| hashes_in(newest, paths).await).await
+    let kinds = newest_kinds(context, client, client.share(name.clone()).await?, paths).await?;
+    let top = || (SharePath::root(), Kind::Folder(None));
+    let with_top = kinds.into_iter().flat_map(|it| it.into_iter().chain([top()]));
+    Ok(with_top.map(|(path, kind)| (path, found_of(kind))).collect())
+}
+
+/// The same in full. `None` if the share has ended.
+pub(super) async fn newest_kinds(
+    context: &Context,
+    client: &Client,
+    share: ShareView,
+    paths: &[SharePath],
+) -> Result<Option<BTreeMap<SharePath, Kind>>> {
+    in_newest(context, client, share, async |newest| kinds_in(newest, paths).await.map(Some)).await
 }
 
 /// The files that it has among the `frames`. It blocks between its awaits.
@@ -35,17 +49,17 @@ pub(super) async fn newest_frames(
     name: &Name,
     frames: &Scope,
 ) -> Result<Vec<SharePath>> {
-    in_newest(context, client, name, async |newest| frames_in(newest, frames).await).await
+    let share = client.share(name.clone()).await?;
+    in_newest(context, client, share, async |newest| frames_in(newest, frames).await).await
 }
 
 /// A share that has ended has nothing.
 async fn in_newest<T: Default>(
     context: &Context,
     client: &Client,
-    name: &Name,
+    mut share: ShareView,
     look_up: impl AsyncFn(&Contents) -> Result<T, Refusal>,
 ) -> Result<T> {
-    let mut share = client.share(name.clone()).await?;
     let mut tries = 1..TRIES;
     loop {
         if share.ended {
@@ -54,7 +68,7 @@ async fn in_newest<T: Default>(
         let root = share.newest.root;
         let found = with_contents(context, client, &share, root, &[], &look_up).await;
         if found.is_err() {
-            share = client.share(name.clone()).await?;
+            share = client.share(share.name.clone()).await?;
         }
         // Peers may let go of a version as soon as another owner has replaced it.
         if share.newest.root == root || tries.next().is_none() {
@@ -63,7 +77,10 @@ async fn in_newest<T: Default>(
     }
 }
 
-async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Refusal> {
+async fn kinds_in(
+    version: &Contents,
+    paths: &[SharePath],
+) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
     let look_up = async |path: SharePath| {
         let kind = match version {
             Contents::Local(catalog) => catalog.kind_of(&path)?,
@@ -72,12 +89,10 @@ async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Re
                 kind => Some(kind?),
             },
         };
-        Ok::<_, Refusal>(kind.map(|it| (path, found_of(it))))
+        Ok::<_, Refusal>(kind.map(|it| (path, it)))
     };
     let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
-    let mut found: Hashes = found.try_filter_map(async |it| Ok(it)).try_collect().await?;
-    found.insert(SharePath::root(), Found::Folder);
-    Ok(found)
+    found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
 /// All of `kind` but its time.

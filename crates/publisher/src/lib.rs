@@ -15,6 +15,7 @@ mod excludes;
 mod hashes;
 mod hearing;
 mod ignore_texts;
+mod lag;
 mod late_excludes;
 mod later_work;
 mod leftovers;

@@ -40,8 +40,8 @@ pub(super) fn about(held: &BTreeMap<SharePath, Hold>) -> Option<String> {
                  with `get`"
             ),
             Hold::Outdated => format!(
-                "did not publish {paths}, which a later version has replaced or deleted; fetch the \
-                 later one with `get --delete`, or put this one back with --allow-revert and a --path \
+                "did not publish {paths}, which a later version has replaced or deleted; move it \
+                 away and run `get --delete`, or put this one back with --allow-revert and a --path \
                  for each"
             ),
         }

@@ -29,7 +29,7 @@ pub use self::behind_links::Sightings;
 pub use self::excludes::Excludes;
 pub use self::shared::Shared;
 pub use self::sharing::{
-    FoldersRules, Hold, Listed, Overlaid, Overlay, Proposal, Publishing, Reversal, Reverting,
+    FoldersRules, Had, Hold, Listed, Overlaid, Overlay, Proposal, Publishing, Reversal, Reverting,
     ShareOptions,
 };
 pub use self::withheld::{Withheld, Withhold};

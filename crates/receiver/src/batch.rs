@@ -54,6 +54,10 @@ impl Batch {
         self.wanted.get(path).map_or(Reverting::AsForOwner, |it| it.reverting)
     }
 
+    pub fn writes(&self, path: &SharePath) -> bool {
+        self.wanted.get(path).is_some_and(|it| it.action.content().is_some())
+    }
+
     /// The paths at which a `version` with these `changes` lacks what was delivered, or does what no writer
     /// may. Either comes of a folder that is behind, or has changes that its owner has not shared.
     pub fn faults(

@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 use crate::fitness::{keeps_modes, takes_name};
 use crate::hidden::{Hidden, moved_name, staged_name};
 use crate::notes::{Entry, Written};
-use crate::owner::require_disks;
+use crate::owner::{Hashes, require_disks};
 use crate::renames::rename_if_free;
 use crate::rules::{Claim, Found, Verdict};
 use crate::sender::{Sender, Stop};
@@ -42,8 +42,8 @@ pub struct Change {
     hashed: Hashed,
     /// What the author has written at the path through other receivers, once they have been asked.
     written_elsewhere: Option<Vec<Written>>,
-    /// What the share has at the path, once that has been asked.
-    shared: Option<Found>,
+    /// What the share has at the path if the folder is behind there, once that has been asked.
+    shared: Option<Option<Found>>,
 }
 
 /// One look at a change's path.
@@ -190,36 +190,35 @@ impl Change {
             && (self.sender.writer.rights == Rights::Overwrite || is_own()))
     }
 
-    /// Whether the verdict may change once the share or the other receivers are asked.
+    /// Whether the verdict may change once the folder has caught up, or the other receivers are asked.
     pub fn is_in_doubt(&self, judged: &Judged) -> bool {
         match (judged.verdict, judged.found) {
-            (Verdict::Conflict | Verdict::Repeat, Found::File(_) | Found::Nothing)
-                if self.goes_by_share() =>
-            {
-                self.shared.is_none()
+            (Verdict::Conflict, _) if self.shared.is_none() => true,
+            (Verdict::Conflict, Found::File(_)) => {
+                self.written_elsewhere.is_none() && !self.is_exact_and_entitled()
             }
-            (Verdict::Create, _) if self.replace == Replace::WasFolder && self.goes_by_share() => {
-                self.shared.is_none()
-            }
-            (Verdict::Conflict, Found::File(_)) => self.written_elsewhere.is_none(),
             _ => false,
         }
     }
 
-    /// Another owner may have published since the folder was last brought up to date.
-    fn goes_by_share(&self) -> bool {
+    /// Who wrote the file then makes no difference.
+    fn is_exact_and_entitled(&self) -> bool {
         self.replace.is_exact() && self.sender.writer.rights == Rights::Overwrite
     }
 
     pub async fn clear_up(&mut self) -> Result<(), Refusal> {
-        let (sender, path) = (&self.sender, self.path.path());
-        if self.goes_by_share() {
-            let shared = sender.hashes.submit(path.clone()).await?;
-            self.shared = Some(shared.get(path).copied().unwrap_or(Found::Nothing));
+        let (sender, path) = (self.sender.clone(), self.path.path().clone());
+        if self.shared.is_none() {
+            self.go_by(&*sender.catching_up.submit(path).await?);
         } else {
-            self.written_elsewhere = Some(sender.other_receivers.written_at(path).await);
+            self.written_elsewhere = Some(sender.other_receivers.written_at(&path).await);
         }
         Ok(())
+    }
+
+    /// Takes in [what the share has](crate::Lag::shared) where the folder is behind.
+    pub fn go_by(&mut self, shared: &Hashes) {
+        self.shared = Some(shared.get(self.path.path()).copied());
     }
 
     /// For a conflict.
@@ -352,13 +351,13 @@ impl Change {
     fn judge_at(&mut self, spot: Spot) -> io::Result<Judged> {
         let Self { action, replace, .. } = *self;
         let (rights, own) = (self.sender.writer.rights, self.find_own(&spot));
-        let mut claim = Claim { action, replace, rights, own };
+        let (mut claim, shared) = (Claim { action, replace, rights, own }, self.shared.flatten());
         let found = match spot.is_ignore_file(&self.sender.store.area.top)
             || self.is_a_path_on_disk(&spot)
         {
             true => Found::Obstacle,
             false => {
-                spot.found(|size| claim.compares(size) || self.shared.is_some(), &mut self.hashed)?
+                spot.found(|size| claim.compares(size) || shared.is_some(), &mut self.hashed)?
             }
         };
         if let Replace::Was(base) = replace
@@ -367,7 +366,7 @@ impl Change {
         {
             claim.replace = Replace::Was(Base { executable: None, ..base });
         }
-        let behind = self.shared.and_then(|it| Some((claim.verdict_behind(found, it)?, it)));
+        let behind = shared.and_then(|it| Some((claim.verdict_behind(found, it)?, it)));
         let (verdict, shared) =
             behind.map_or((claim.verdict(found), None), |it| (it.0, Some(it.1)));
         Ok(Judged { verdict, spot, claim, found, shared })

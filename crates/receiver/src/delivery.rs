@@ -7,6 +7,7 @@ use std::sync::Arc;
 use countdown_model::delivery::{Action, Replace};
 use countdown_model::writing::{self, DeliveryName};
 use countdown_model::{Refusal, SharePath};
+use futures::future::try_join_all;
 use tokio::sync::oneshot;
 
 use crate::change::{Change, Judged, forbidden};
@@ -22,6 +23,14 @@ pub struct Delivery {
     pub changes: Vec<Change>,
     pub message: String,
     pub name: Option<DeliveryName>,
+}
+
+/// What a delivery needs before its turn.
+struct Look {
+    /// For each change, whether it is in doubt.
+    doubts: Vec<bool>,
+    /// The new ones.
+    folders: BTreeSet<String>,
 }
 
 /// What a commit did with a delivery's files.
@@ -94,35 +103,38 @@ impl Delivery {
         })
     }
 
-    /// Does all that may take long before the turn: it hashes what is in the way, asks who wrote that, and
-    /// tries and pays for the new folders.
+    /// Does all that may take long before the turn: it hashes what is in the way, asks whether that has left
+    /// the share and who wrote it, and tries and pays for the new folders.
     pub async fn prepare(mut self) -> Result<Self, Refusal> {
-        let (mut this, in_doubt, folders) = disk::wait_for(move || {
-            let (mut in_doubt, mut folders) = (Vec::new(), BTreeSet::new());
-            for (at, change) in self.changes.iter_mut().enumerate() {
-                let judged = change.judge()?;
-                in_doubt.extend(change.is_in_doubt(&judged).then_some(at));
-                for folder in
-                    new_folders(change, &judged).filter(|it| folders.insert(String::from(*it)))
-                {
-                    if !takes_name(
-                        &judged.spot.folder,
-                        folder.rsplit('/').next().unwrap_or(folder),
-                    )? {
-                        return Ok(Err(forbidden(&change.path)));
-                    }
+        loop {
+            let (this, looked) = disk::wait_for(move || self.look().map(|it| (self, it))).await?;
+            self = this;
+            let Look { doubts, folders } = looked?;
+            if !doubts.contains(&true) {
+                for folder in folders {
+                    self.sender.pay_for_folder(&folder).await?;
+                }
+                return Ok(self);
+            }
+            let in_doubt = self.changes.iter_mut().zip(doubts).filter(|it| it.1);
+            try_join_all(in_doubt.map(|it| it.0.clear_up())).await?;
+        }
+    }
+
+    fn look(&mut self) -> io::Result<Result<Look, Refusal>> {
+        let (mut doubts, mut folders) = (Vec::new(), BTreeSet::new());
+        for change in &mut self.changes {
+            let judged = change.judge()?;
+            doubts.push(change.is_in_doubt(&judged));
+            for folder in
+                new_folders(change, &judged).filter(|it| folders.insert(String::from(*it)))
+            {
+                if !takes_name(&judged.spot.folder, folder.rsplit('/').next().unwrap_or(folder))? {
+                    return Ok(Err(forbidden(&change.path)));
                 }
             }
-            Ok(Ok((self, in_doubt, folders)))
-        })
-        .await??;
-        for at in in_doubt {
-            this.changes[at].clear_up().await?;
         }
-        for folder in folders {
-            this.sender.pay_for_folder(&folder).await?;
-        }
-        Ok(this)
+        Ok(Ok(Look { doubts, folders }))
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &SharePath> {

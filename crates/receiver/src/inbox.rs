@@ -9,15 +9,17 @@ use tokio::sync::mpsc;
 
 use crate::batches::Batches;
 use crate::delivery::Ready;
-use crate::disk;
 use crate::owner::{Hashes, Owner, Unmirrored};
 use crate::store::Store;
+use crate::{catching_up, disk};
 
 pub struct Inbox {
     pub store: Arc<Store>,
     pub excludes: Batches<(), Arc<Excludes>>,
     /// What the newest version has at a path.
-    pub hashes: Arc<Batches<SharePath, Arc<Hashes>>>,
+    pub hashes: Batches<SharePath, Arc<Hashes>>,
+    /// Brings the folder up to date at a path, and gives what the share has there if the folder is still behind.
+    pub catching_up: Arc<Batches<SharePath, Arc<Hashes>>>,
     mirrors: Batches<Vec<AwaitedFile>, Arc<Unmirrored>>,
     pub publishing: mpsc::UnboundedSender<Ready>,
 }
@@ -33,8 +35,11 @@ impl Inbox {
         let both = (store.clone(), owner.clone());
         let hashes = Batches::start(move |paths| hashes(both.0.clone(), both.1.clone(), paths));
         let both = (store.clone(), owner.clone());
+        let catching_up =
+            Batches::start(move |paths| catch_up(both.0.clone(), both.1.clone(), paths));
+        let both = (store.clone(), owner.clone());
         let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
-        Self { store, excludes, hashes: hashes.into(), mirrors, publishing }
+        Self { store, excludes, hashes, catching_up: catching_up.into(), mirrors, publishing }
     }
 
     /// Writers wait together, and each is answered for its own files. Those that fail wait once more, so that a
@@ -68,6 +73,15 @@ async fn hashes(
 ) -> Result<Arc<Hashes>, Refusal> {
     let hashes = owner.hashes(&store.area.share, paths).await.map(Arc::new);
     hashes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
+}
+
+async fn catch_up(
+    store: Arc<Store>,
+    owner: Arc<dyn Owner>,
+    paths: Vec<SharePath>,
+) -> Result<Arc<Hashes>, Refusal> {
+    let shared = catching_up::at(&store, &owner, paths).await.map(Arc::new);
+    shared.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }
 
 async fn await_mirrors(

@@ -5,7 +5,7 @@
 //! | Stage each file under a hidden name | One for the name, and one a piece | A repeat goes on from the last whole piece |
 //! | Verify and sync each file | | The same |
 //! | Take the commit | One for each new folder | The same |
-//! | In the folder's turn, judge each path and make a version that is served from the hidden names | | The same |
+//! | In the folder's turn, catch up at its paths, judge each, and make a version that is served from the hidden names | | The same |
 //! | Log the intent, and ask the group | | The next start stops the request, and goes on if the share has the files |
 //! | Rename the files, and sync their folders | | The folder is behind, until the next start or `share` goes on |
 //! | Update the folder's record and the log, and tell the writer | | A repeat finds the same bytes, and succeeds |
@@ -18,6 +18,7 @@ mod batch;
 mod batches;
 mod blame;
 mod cases;
+mod catching_up;
 mod change;
 mod delivery;
 mod disk;
@@ -74,7 +75,7 @@ pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::Leftovers;
 use self::other_receivers::{OtherReceivers, WrittenFiles};
-pub use self::owner::{Confirm, Hashes, Owner, Publisher, Unmirrored, Unpublished};
+pub use self::owner::{Confirm, Hashes, Lag, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;
 pub use self::rules::Found;
 use self::sender::Sender;
@@ -194,7 +195,7 @@ impl Receiver {
             edits: cap.other_half.is_some(),
             arrival,
             other_receivers,
-            hashes: inbox.hashes.clone(),
+            catching_up: inbox.catching_up.clone(),
             has_paid: false.into(),
         });
         Ok(Gate { scope: scope.clone(), excludes, inbox, sender })

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, Scope, SharePath};
-use countdown_publishing::Excludes;
+use countdown_publishing::{Excludes, Had};
 use countdown_wire::async_trait;
 
 use crate::batch::Batch;
@@ -18,6 +18,16 @@ use crate::store::Store;
 
 /// What a version has at some paths. It has the top folder, unless the share has ended.
 pub type Hashes = BTreeMap<SharePath, Found>;
+
+/// Where the newest version has moved on from what the folder last published or fetched.
+#[derive(Default)]
+pub struct Lag {
+    /// What that version has at each such path of those asked about, if only nothing.
+    pub shared: Hashes,
+    /// What a version has deleted or made another kind of thing, at those paths, below them or on the way. A folder
+    /// comes after what is in it.
+    pub left: Vec<(SharePath, Had)>,
+}
 
 /// Why there is no new version.
 pub struct Unpublished {
@@ -54,6 +64,9 @@ pub trait Owner: Send + Sync + 'static {
     /// What the newest version has at `paths`.
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal>;
 
+    async fn lag(&self, share: &Name, folder: &Path, paths: Vec<SharePath>)
+    -> Result<Lag, Refusal>;
+
     /// The files that the newest version has among the `frames`.
     async fn frames(&self, share: &Name, frames: Scope) -> Result<Vec<SharePath>, Refusal>;
 
@@ -78,6 +91,9 @@ pub trait Publisher: Send + Sync {
     /// Lays the batch over the newest version. Bad input or a missing name means that some of its paths cannot
     /// be published as they are. The folder's record stays as it was, so the folder is merely behind.
     async fn publish(&self, batch: Arc<Batch>) -> Result<Confirm, Unpublished>;
+
+    /// Records that the folder no longer has these of [`Lag::left`].
+    async fn note_left(&self, left: Vec<(SharePath, Had)>) -> Result<(), Refusal>;
 
     /// Records that the folder has these paths as the newest version has them.
     async fn record(&self, placed: Vec<(SharePath, Action)>) -> Result<(), Refusal>;

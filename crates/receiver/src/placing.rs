@@ -21,7 +21,9 @@ use crate::store::Store;
 /// conflict, and the share is served from the staged file.
 pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
     let placed = || match step.action {
-        _ if step.removes_folder && !remove_folder(store, step)? => Ok(false),
+        _ if step.removes_folder && !remove_folder(&Spot::find(&store.layout, &step.path)?)? => {
+            Ok(false)
+        }
         Action::Write(_) => place_file(store, step),
         Action::MakeFolder => {
             let mut spot = Spot::reach(&store.layout, &step.path)?;
@@ -45,8 +47,7 @@ pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
 }
 
 /// False if the owner has put something in it. Its hidden files move up, where a prune or a settling finds them.
-fn remove_folder(store: &Store, step: &Step) -> io::Result<bool> {
-    let spot = Spot::find(&store.layout, &step.path)?;
+pub fn remove_folder(spot: &Spot) -> io::Result<bool> {
     if !(spot.is_last && spot.is_a_folder()) {
         return Ok(true);
     }

@@ -295,7 +295,9 @@ impl Plan {
         }
         let reverting = if change.may_revert {
             Reverting::Allowed
-        } else if action != Action::Delete && claim.may_be_outdated(judged.found, is_alone) {
+        } else if action != Action::Delete
+            && (judged.shared.is_some() || claim.may_be_outdated(judged.found, is_alone))
+        {
             Reverting::Refused
         } else {
             Reverting::AsForOwner

@@ -25,7 +25,7 @@ use crate::planning::{self, Claims, Planned};
 use crate::sender::Stop;
 use crate::settling::{self, Settled};
 use crate::store::Store;
-use crate::{disk, folders, old_notes, placing, sweep};
+use crate::{catching_up, disk, folders, old_notes, placing, sweep};
 
 /// For what is unsettled. A file whose name the owner has taken may wait for long.
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(60));
@@ -107,8 +107,12 @@ impl Publishing {
         if ready.is_empty() {
             return Ok(());
         }
-        let received = folders::received_into(&self.client, &self.home, &self.store).await?;
-        ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        let paths = ready.iter().flat_map(|it| it.delivery.paths()).cloned().collect();
+        let (received, lag) = tokio::join!(
+            folders::received_into(&self.client, &self.home, &self.store),
+            self.owner.lag(&area.share, &area.top, paths)
+        );
+        let received = received?;
         let is_received =
             |it: &Ready| it.delivery.paths().all(|path| received.iter().any(|it| it.covers(path)));
         ready
@@ -117,6 +121,11 @@ impl Publishing {
         let in_doubt = Claims::of(self.paths_in_doubt());
         let is_held_up = |it: &mut Ready| it.delivery.paths().any(|path| in_doubt.meet(path));
         ready.extract_if(.., is_held_up).for_each(|it| it.answer(Err(Stop::Busy)));
+        if ready.is_empty() {
+            return Ok(());
+        }
+        let behind = catching_up::in_turn(&self.store, &self.owner, &*publisher, lag?).await?;
+        ready.iter_mut().flat_map(|it| &mut it.delivery.changes).for_each(|it| it.go_by(&behind));
 
         let shared = self.hashes(planning::empty_folders(ready)).await?;
         let all = std::mem::take(ready);

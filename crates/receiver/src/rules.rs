@@ -122,16 +122,27 @@ impl Claim {
             || (self.replace.names_a_hash() && self.rights == Rights::Overwrite)
     }
 
-    /// What to do in a folder that is merely behind: it has `found`, where the share has `shared`. `None` unless
-    /// the share has just what the writer expects.
+    /// What to do in a folder that is behind: it has `found`, where the share has `shared`. The share says whether
+    /// the writer may, and the folder what is left to do. `None` if the folder alone decides.
     pub fn verdict_behind(&self, found: Found, shared: Found) -> Option<Verdict> {
-        let is_behind = matches!(found, Found::Nothing | Found::File(Some(_))) && found != shared;
-        (is_behind && self.verdict(shared) != Verdict::Conflict).then(|| {
-            match (self.action, found) {
-                (Action::MakeFolder, Found::File(_)) => Verdict::Replace,
-                _ => Self { replace: Replace::Any, ..*self }.verdict(found),
+        let in_share = self.verdict(shared);
+        match (self.action, found) {
+            _ if found == shared && in_share == Verdict::Repeat => None,
+            (_, Found::Nothing | Found::File(Some(_))) if in_share == Verdict::Conflict => {
+                Some(Verdict::Conflict)
             }
-        })
+            // Catching up has left it, so it is the owner's.
+            (_, Found::File(_))
+                if !matches!(shared, Found::File(_)) && !self.replace.is_exact() =>
+            {
+                None
+            }
+            (Action::MakeFolder, Found::File(Some(_))) => Some(Verdict::Replace),
+            (_, Found::Nothing | Found::File(Some(_))) => {
+                Some(Self { replace: Replace::Any, ..*self }.verdict(found))
+            }
+            _ => None,
+        }
     }
 
     pub fn verdict(&self, found: Found) -> Verdict {

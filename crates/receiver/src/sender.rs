@@ -74,8 +74,8 @@ pub struct Sender {
     pub edits: bool,
     pub arrival: Arrival,
     pub other_receivers: OtherReceivers,
-    /// What the newest version has at a path.
-    pub hashes: Arc<Batches<SharePath, Arc<Hashes>>>,
+    /// See [`Inbox::catching_up`](crate::inbox::Inbox::catching_up).
+    pub catching_up: Arc<Batches<SharePath, Arc<Hashes>>>,
     /// Whether it has spent a unit since it last learned anything for nothing.
     pub has_paid: AtomicBool,
 }

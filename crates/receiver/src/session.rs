@@ -20,12 +20,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 
+use crate::area::Area;
 use crate::change::Change;
 use crate::delivery::{Delivery, Ready, frames_left};
 use crate::disk;
 use crate::inbox::Inbox;
 use crate::partial::{Part, PartialFiles};
-use crate::rules::require_no_frame;
+use crate::rules::{Found, require_no_frame};
 use crate::sender::{Sender, Stop};
 use crate::staged::Staged;
 use crate::sweep::is_revoked;
@@ -289,8 +290,8 @@ impl Session {
             let (sender, received) = gate?;
             sender.pay_for_an_answer().await?;
             let shared = shared_frames(&sender, &trim, &received).await?;
-            tell_left(id, move || frames_to_trim(&sender, &changes, &trim, shared), &replies)
-                .await?;
+            let left = disk::wait_for(move || frames_to_trim(&sender, &changes, &trim, shared));
+            tell_left(id, left.await?, &replies).await;
             Ok(FromReceiver::Done { id })
         }
     }
@@ -326,7 +327,8 @@ impl Session {
             has_delivered.store(true, Relaxed);
             if tally.replaced + tally.unchanged > 0 {
                 // The delivery stands without the list.
-                tell_left(id, move || frames_left(&sender, &changes), &replies).await.ok();
+                let left = shared_frames_left(sender, changes).await;
+                tell_left(id, left.unwrap_or_default(), &replies).await;
             }
             Ok(FromReceiver::Committed { id, unchanged: tally.unchanged, deleted: tally.deleted })
         }
@@ -451,15 +453,25 @@ fn outline(changes: &BTreeMap<SharePath, Change>) -> Vec<(SharePath, Action)> {
     changes.iter().map(|(path, change)| (path.clone(), change.action)).collect()
 }
 
-async fn tell_left(
-    id: u64,
-    find: impl FnOnce() -> std::io::Result<Vec<SharePath>> + Send + 'static,
-    replies: &mpsc::Sender<FromReceiver>,
-) -> Result<(), Refusal> {
-    for paths in disk::wait_for(find).await?.chunks(PATHS_PER_FRAME) {
+/// The [`frames_left`], but for those that have left the share.
+async fn shared_frames_left(
+    sender: Arc<Sender>,
+    changes: Vec<(SharePath, Action)>,
+) -> Result<Vec<SharePath>, Refusal> {
+    let own = sender.clone();
+    let mut left = disk::wait_for(move || frames_left(&own, &changes)).await?;
+    if !left.is_empty() {
+        let Area { share, top, .. } = &sender.store.area;
+        let shared = sender.owner.lag(share, top, left.clone()).await?.shared;
+        left.retain(|it| shared.get(it) != Some(&Found::Nothing));
+    }
+    Ok(left)
+}
+
+async fn tell_left(id: u64, left: Vec<SharePath>, replies: &mpsc::Sender<FromReceiver>) {
+    for paths in left.chunks(PATHS_PER_FRAME) {
         replies.send(FromReceiver::Left { id, paths: paths.into() }).await.ok();
     }
-    Ok(())
 }
 
 async fn turn(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {

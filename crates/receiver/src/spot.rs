@@ -119,13 +119,21 @@ impl Spot {
                 }
                 Found::File(hashed.map(|(_, content)| content))
             }
-            FileType::Symlink if self.is_last => {
-                let target = rustix::fs::readlinkat(&self.folder, &self.name, Vec::new())?;
-                Found::Link(link_hash(target.as_bytes()))
-            }
+            FileType::Symlink if self.is_last => Found::Link(link_hash(&self.target()?)),
             FileType::RegularFile | FileType::Symlink => Found::FileOnTheWay,
             _ => Found::Obstacle,
         })
+    }
+
+    /// That of a link.
+    pub fn target(&self) -> io::Result<Vec<u8>> {
+        Ok(rustix::fs::readlinkat(&self.folder, &self.name, Vec::new())?.into_bytes())
+    }
+
+    /// Whether it still has its size and time, now that it has been renamed to `name`.
+    pub fn is_unchanged_as(&self, name: &str) -> io::Result<bool> {
+        let shape = |it: Stat| (it.st_size, it.st_mtime, it.st_mtime_nsec);
+        Ok(status_of(&self.folder, name)?.map(shape) == self.status.map(shape))
     }
 
     pub fn has_bytes_of(&self, content: Content) -> io::Result<bool> {

@@ -45,7 +45,7 @@ pub fn frames_to_trim(
 ) -> io::Result<Vec<SharePath>> {
     let (named, scope) =
         (BTreeSet::from_iter(changes.iter().map(|it| &it.0)), &sender.writer.terms.scope);
-    let (mut left, mut anothers) = (Vec::new(), None);
+    let (mut left, mut anothers, mut unshared) = (Vec::new(), None, None);
     let mut only_shared = BTreeSet::from_iter(shared.into_iter().filter(|it| !named.contains(it)));
     for ranges in trim.frames().chunk_by(|one, other| one.folder == other.folder) {
         let Ok(frame) = ranges[0].path(ranges[0].first) else { continue };
@@ -55,13 +55,16 @@ pub fn frames_to_trim(
         let names = names.iter().filter_map(|name| name.parse::<SharePath>().ok());
         let paths = names.filter_map(|name| ranges[0].folder.join(name.as_str()).ok());
         for path in paths.filter(|it| trim.covers(it) && scope.covers(it) && !named.contains(it)) {
-            only_shared.remove(&path);
+            let is_shared = only_shared.remove(&path);
             let deletion =
                 Change::new(sender.clone(), (&path).into(), Action::Delete, Replace::Any);
             if deletion.seems_replaceable()? {
                 left.push(path);
-            } else {
+            } else if is_shared {
                 anothers.get_or_insert(path);
+            } else {
+                // It may have left the share, and then refuses nothing.
+                unshared.get_or_insert(path);
             }
         }
     }
@@ -70,6 +73,6 @@ pub fn frames_to_trim(
     } else {
         anothers = anothers.or(only_shared.pop_first());
     }
-    left.extend(anothers);
+    left.extend(anothers.or(unshared));
     Ok(left)
 }

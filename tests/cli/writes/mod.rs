@@ -1,5 +1,6 @@
 //! Counted writes: `receive`, `grant --writes` and `put`.
 
+mod behind;
 mod commits;
 mod disks;
 mod edits;
@@ -248,7 +249,7 @@ fn two_owners_receive_their_own_paths_and_neither_takes_a_file_that_the_other_ha
         write(cluster.path("out").join(path), path);
     }
     let line = &format!("put {cap} out --replace");
-    for taken in ["a/file", "a/taken"] {
+    for (taken, line) in [("a/file", line), ("a/taken", &format!("put {cap} out"))] {
         let refused = cluster.agent(1).refused(2, line);
         assert!(refused.contains("nothing was published") && refused.contains(taken), "{refused}");
         assert!(names(&cluster, "reel") == ["plate"] && names(&cluster, "theirs") == ["a"]);

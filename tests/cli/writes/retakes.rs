@@ -146,7 +146,7 @@ fn a_trim_finds_frames_in_either_unicode_form() {
 }
 
 #[test]
-fn a_trim_fails_while_the_share_has_a_frame_that_the_receivers_folder_lacks() {
+fn a_trim_deletes_a_frame_that_the_receivers_folder_lacks_or_fails() {
     for is_newest_its_own in [false, true] {
         let cluster = receiving(1);
         cluster.admin().ok("owners reel --add peer-1");
@@ -158,15 +158,11 @@ fn a_trim_fails_while_the_share_has_a_frame_that_the_receivers_folder_lacks() {
         }
         write(cluster.path("take/b.1001.exr"), "new");
         let trim = |cap: &str| format!("put {cap} take --path r --replace --trim r/b.####.exr");
-        for cap in [&cap, &plain] {
-            let told = cluster.agent(1).refused(2, &trim(cap));
-            assert!(told.contains("r/b.1002.exr"), "{told}");
-        }
+        let told = cluster.agent(1).refused(2, &trim(&plain));
+        assert!(told.contains("r/b.1002.exr"), "{told}");
         assert_eq!(names(&cluster, "r"), "b.1002.exr");
         cluster.agent(1).ok(&format!("{}@1001-1001", trim(&cap)));
-
-        let newest = cluster.admin().ok("grant reel --to admin --reads 99 --path r");
-        cluster.admin().ok(&format!("get {newest} reel"));
+        assert_eq!(names(&cluster, "r"), "b.1001.exr b.1002.exr");
         cluster.agent(1).ok(&trim(&cap));
         assert_eq!(names(&cluster, "r"), "b.1001.exr");
     }

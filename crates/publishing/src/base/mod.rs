@@ -103,12 +103,16 @@ impl State {
         match kind {
             Kind::Folder(_) => Self::Folder,
             Kind::File(file) => Self::of_file(file.hash, file.attributes.executable),
-            Kind::Link(link) => Self::leaf(b'l', link.target().as_bytes()),
+            Kind::Link(link) => Self::of_link(link.target().as_bytes()),
         }
     }
 
     pub fn of_file(hash: Hash, executable: bool) -> Self {
         Self::leaf(executable.into(), &hash.0)
+    }
+
+    pub fn of_link(target: &[u8]) -> Self {
+        Self::leaf(b'l', target)
     }
 
     /// An empty file, such as each task's marker, shows nothing about where it came from.

@@ -3,6 +3,7 @@
 mod delivered;
 mod folders_rules;
 mod hash_step;
+mod lag;
 mod listed;
 mod old_bases;
 mod old_withdrawals;
@@ -31,6 +32,7 @@ use countdown_model::{Hash, Name, Scope, SharePath};
 pub use self::delivered::{Overlaid, Overlay};
 pub use self::folders_rules::FoldersRules;
 use self::hash_step::{Hashing, hash, require_shareable};
+pub use self::lag::Had;
 pub use self::listed::Listed;
 pub use self::options::ShareOptions;
 use self::proposal::Comparison;

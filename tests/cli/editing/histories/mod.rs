@@ -323,6 +323,7 @@ impl<'a> History<'a> {
         write(self.cluster.path("frame"), &file.text);
         let ran =
             self.run("agent-4", &format!("put {} frame --path {path} --replace", self.writer));
+        assert!(ran.code == 0 || !self.share.files.contains_key(&path), "a retake was refused");
         self.on_owners_word("agent-4", ran, [(path, Some(file))].into());
     }
 
