@@ -7,6 +7,10 @@ const AT_ONCE = 6;
 const STAYING_TABS = 3;
 const RETRY_MS = 2000;
 const SHOWN_NAMES = 10;
+/** No interface of a browser shows that it has left something out. */
+const UNSEEN =
+  "That may not be all: a browser can hide a folder's symbolic links, empty folders and oddly encoded names. " +
+  "If yours has any, send it as an archive.";
 const OFFLINE = { title: "The connection is lost", advice: "It goes on by itself.", may_pass: true };
 
 /** Only the hash of the link is in a key, so the browser's storage holds no link. */
@@ -164,7 +168,9 @@ async function send(chosen, job = {}) {
     items = (await chosen).sort((one, other) => (one.path < other.path ? -1 : 1));
     const folder = await deliver(items, job, ended.signal);
     const files = counted(items.filter((it) => it.file).length, "file");
-    say(`Delivered ${files}`, `The link's sender has them in the folder ${folder}.`);
+    const hasFolders = items.some((it) => !it.file || it.path.includes("/"));
+    const doubt = hasFolders ? ` ${UNSEEN}` : "";
+    say(`Delivered ${files}`, `The link's sender has them in the folder ${folder}.${doubt}`);
     $("#unfinished").hidden = true;
   } catch (failure) {
     say(failure.title ?? "The files cannot be read", failure.advice ?? failure.message);

@@ -1,7 +1,9 @@
 //! Links that take uploads, used through Chromium and through their requests.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -176,6 +178,29 @@ fn a_visitor_drops_a_folder_is_asked_about_its_rubbish_and_goes_on_after_a_top_u
     browser.wait_for_text("Delivered 121 files");
     fs::remove_file(cluster.path("sent/sh 1/scratch.tmp")).unwrap();
     assert_same_folders(&cluster.path("sent"), &arrived(&cluster)[0]);
+}
+
+/// Expected to fail: see `journal/bugs/browser-hides-part-of-a-folder.md`.
+#[test]
+#[should_panic(expected = "left out unnamed")]
+fn what_a_folder_holds_is_delivered_or_named() {
+    let cluster = receiving();
+    let portal = Portal::start(&cluster);
+    let (link, sent) = (portal.link(&format!("{INBOX} 100")), cluster.path("sent/shot"));
+    write(sent.join("v1.mov"), "cut");
+    write(sent.join(OsStr::from_bytes(b"caf\xe9")), "notes");
+    fs::create_dir(sent.join("renders")).unwrap();
+    std::os::unix::fs::symlink("v1.mov", sent.join("latest.mov")).unwrap();
+    let browser = open(&cluster, &link);
+    browser.choose("#folder", &sent);
+    browser.wait_for_text("That may not be all");
+    let (told, got) = (browser.eval("document.body.innerText").to_string(), &arrived(&cluster)[0]);
+    let has = |name: &str| {
+        let mut names = got.join("shot").read_dir().unwrap().flatten();
+        told.contains(name) || names.any(|it| it.file_name().to_string_lossy().starts_with(name))
+    };
+    let hidden = Vec::from_iter(["caf", "renders", "latest.mov"].into_iter().filter(|it| !has(it)));
+    assert!(hidden.is_empty(), "left out unnamed: {hidden:?}");
 }
 
 #[test]
