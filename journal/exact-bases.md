@@ -33,15 +33,34 @@ None of these was timed. They differ in what they can answer.
 | A counter for each copy | A home that is put back from a backup would be refused for ever |
 | **A random name, kept by the ledger for the writer's device** | Chosen |
 
-A delivery goes on after its writer has died. So the question is a command: a "no" also bars the name. The ledger keeps 64 names for each device. A name that 64 submissions from the device's other copies have pushed out counts as unpublished. The bases, and the question below, still stand in its way.
+A delivery goes on after its writer has died. So the question is a command: a "no" also bars the name. The ledger keeps 64 names for each device.
 
 The same name covers a retry inside one process, which had the same bug. The note is synced before the commit, in place of the record's earlier sync, and its lock makes two submissions from one copy take turns.
+
+### What the group answers
+
+At first it answered yes or no, and each hid a guess.
+
+A yes did not say whether a colleague had made some of the changes first, so the copy [took them for its own](bugs/killed-submit-owns-a-colleagues-change.md). To count no killed submission as the copy's own would have been one line, but an artist could then not take back her own rename without an option. The receiver now tells the group, which keeps one more bit.
+
+A no was also given for [a name that 64 others had pushed out](bugs/forgotten-submit-counts-as-unpublished.md).
+
+| Option | Verdict |
+|---|---|
+| Keep more names | The same bug, later |
+| A copy first settles the notes of the device's other copies | One that is in flight cannot be settled, and may be killed next. Uploads push names out too |
+| Read the device's count of names before each commit | A round trip for every `submit` |
+| **Names that mostly rise, and the greatest published one that was dropped** | Chosen. It is 9 bytes for each device |
+
+A name starts with the time in seconds. One above that greatest name is surely unpublished, and any other unknown one is *forgotten*. No answer rests on the clock: a wrong one only makes more names forgotten. `submit` then asks until a `get` has looked, even if the copy shows no change, since the artist may have taken her edit back. An upload page still delivers a forgotten upload again, into its own folder.
 
 ## A cut-off `get`
 
 A download that fails now syncs the folders that it has written to, and settles those files. A kill cannot, and an unsynced "this is in place" could outlive the rename in a power cut, which would make an old file's edit pass for an edit of the new one. So the index says only "arriving" or "leaving" beforehand. Such a path has a known base if the file is the very inode that a download wrote, and is no change if it has bytes that the share had. Otherwise `submit` asks.
 
-The index is not synced. A power cut can lose an "arriving" row and keep its mark. If the user then makes a file of that very name before the next `get`, it replaces the colleague's. A sync for each batch of every download was judged too dear for that.
+The index is not synced, so a power cut could [lose an "arriving" row and keep its mark](bugs/power-cut-makes-a-file-fetched.md). A sync for each batch of every download was judged too dear, and that was the wrong question: the record is synced at that very moment, and now says "arriving" too. That is two rows of 33 bytes for each file, and no sync. Taking a mark with no row for a doubt would have been free, but every file of a copy from release 0.7 looks like that.
+
+A lost "leaving" row remains. The file then looks deleted by the user, and the share has lost it too, so the deletion changes nothing unless someone has put back those very bytes.
 
 ## What random histories found
 
@@ -52,7 +71,7 @@ The index is not synced. A power cut can lose an "arriving" row and keep its mar
 - A file was moved into a new folder of its own name, after a colleague had deleted it. The check that the version changes the old path was met by that folder.
 - The group refused a delivery of a `chmod`, and the receiver then found those bytes in the share and took it for published. Its folder got the bit, and every later change of that file was refused. A revoked writer could have caused that before.
 - No file could take the name of a folder that only a second owner had shared.
-- An artist deleted a file that a colleague had changed and deleted first. That passed as the same change, and so counted as her own to take back, which a backup then did. A submission with any such repeat now counts as nobody's own. One that is killed behind its commit does not learn of repeats, so there the gap remains.
+- An artist deleted a file that a colleague had changed and deleted first. That passed as the same change, and so counted as her own to take back, which a backup then did. A submission with any such repeat now counts as nobody's own.
 - A folder that is behind [still refuses some changes of kind](bugs/folder-that-is-behind-keeps-a-name.md).
 - After a kill, a folder's "leaving" row hid the "arriving" row of the file that took its name, and so a deletion of that file.
 
@@ -62,4 +81,36 @@ A backup that is copied over a copy has exact bases, and they are the newest. On
 
 Taking back one's own change is ordinary work. The copy keeps the hashes that its own deliveries have replaced, valid while its last delivery is still its base. A download of a colleague's change so ends them, with no code in `get`.
 
-Not asked about: a writer's own files, as a retake may repeat earlier bytes; one file that is put by itself; and deletions, which `--delete` has already answered. So a backup that only lacks a colleague's new file looks like its deletion. The group keeps 65,536 traces for each publisher, and bytes that were replaced before those pass.
+Not asked about: a writer's own files, as a retake may repeat earlier bytes; and one file that is put by itself.
+
+### Traces that the group has dropped
+
+The group keeps 65,536 traces for each publisher, which a farm's retakes can fill in days.
+
+| Option | Verdict |
+|---|---|
+| Add them to the list of deleted files, which goes to every owner and mirror | Complete, but each addition reads the whole list, and a restore reads it as deletions |
+| The copy remembers what its downloads have replaced | Every following copy grows for ever, and a folder that is fetched anew knows nothing |
+| Ask about a file that is dated before the one it replaces | That is also the advised way out of a conflict: move your file away, update, and move it back |
+| **The publisher appends them to a file of its own** | Chosen |
+
+It costs 8 bytes for each replaced file, and one sync for a version that replaces any. A receiver reads the file only once the group has dropped a trace of that share. [What another device has replaced](bugs/another-owners-trace-is-dropped.md) is left.
+
+### A backup that only lacks a file
+
+No old bytes come back, so only the folder can show it. The index now has the time of the download that brought each file. `submit` asks about a missing file if its folder has no unchanged file of that download or a later one, and either:
+
+- the folder is dated before that download, though a deletion dates it anew, or
+- all its unchanged files have been written again since.
+
+Each simpler rule was dropped on paper, for ordinary work that it would have refused. `a_colleagues_file_that_is_deleted_on_purpose_needs_no_more_than_delete` plays most of it.
+
+| Rule | Would refuse |
+|---|---|
+| Ask before deleting any file that another has made | Every clean-up |
+| The folder's date is before its status time | `rm`, and then `chmod -R` |
+| The folder's date is before the download | A prepared folder that is moved into another's place, a vendor's folder that is unpacked over a shot, and an `rm` on a file server whose clock is behind |
+| The folder was made anew | A shorter render into a fresh folder |
+| All that remain were written again | Every later deletion in a folder that once came from a backup |
+
+A build that writes all of a folder again, some files with the same bytes, is still asked about a colleague's later file that it drops. [A tool that leaves neither sign](bugs/undated-backup-passes-for-a-deletion.md) is `rm`.

@@ -110,13 +110,15 @@ Those are model-labelled.
 
 ### Writes
 
+- [`submit` brings back old bytes once the group has dropped their trace](another-owners-trace-is-dropped.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
-- [An owner's `share` does not know what its `submit` has sent](share-and-submit-forget-each-other.md)
+- [A backup that lacks a colleague's new file can pass for its deletion](undated-backup-passes-for-a-deletion.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 
 ### Teams and links
 
+- [A browser hides part of a folder from the upload page](browser-hides-part-of-a-folder.md)
 - [Many paused viewers hold up a link's other listings](paused-viewers-hold-many-listings.md)
 - [A readmitted device's running gateways and mounts stay revoked](readmitted-gateway-stays-revoked.md)
 
@@ -1224,6 +1226,7 @@ Those are model-labelled.
 - [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
 - [A receiver in `/media` refused the path `media/day1`](folder-named-as-the-top-is-refused.md)
 - [A folder that has left the share keeps its name taken at the receiver](folder-that-is-behind-keeps-a-name.md)
+- [A `submit` that the group has forgotten counts as unpublished](forgotten-submit-counts-as-unpublished.md)
 - [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
 - [An heir never settled a lost receiver's retake](heir-never-settles-a-lost-receivers-retake.md)
@@ -1231,6 +1234,7 @@ Those are model-labelled.
 - [A private job delivers the half frame of a killed helper](killed-helper-delivers-half.md)
 - [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
+- [A killed `submit` takes a colleague's change for its own](killed-submit-owns-a-colleagues-change.md)
 - [A late packet published a file that was taken back](late-packet-publishes-a-taken-back-file.md)
 - [A leftover that was killed between two files had its output delivered](leftover-killed-between-files.md)
 - [An owner that cannot write its top folder cannot receive](locked-top-folder-cannot-receive.md)
@@ -1244,6 +1248,7 @@ Those are model-labelled.
 - [A delivery fails if another owner publishes meanwhile](overtaken-delivery-is-refused.md)
 - [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
 - [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
+- [After a power cut, a file that never arrived counts as fetched](power-cut-makes-a-file-fetched.md)
 - [A private job that deletes a folder and makes it again succeeds, and the old files stay](private-job-empties-a-folder-unseen.md)
 - [A private job that touches its scene's folder delivers nothing](private-job-is-refused-its-frames.md)
 - [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
@@ -1283,6 +1288,7 @@ Those are model-labelled.
 - [A revoked writer was told that its own file's name was taken](revoked-retake-is-called-taken.md)
 - [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
+- [An owner's `share` does not know what its `submit` has sent](share-and-submit-forget-each-other.md)
 - [A shorter retake kept the old take's tail](shorter-retake-keeps-old-tail.md)
 - [With two receivers on a busy machine, a confirmed file is refused for a moment](slow-receiver-misses-anothers-version.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)

@@ -933,7 +933,7 @@ fn an_old_copy_is_known_by_its_files_outside_the_path_and_a_job_by_its_new_work(
 }
 
 /// Has the group drop every trace that `owner` has left so far.
-fn pass_the_bound_on_traces(owner: &Device) {
+pub fn pass_the_bound_on_traces(owner: &Device) {
     use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {

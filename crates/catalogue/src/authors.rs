@@ -70,6 +70,7 @@ mod tests {
             marks: Vec::new(),
             message: "m".repeat(4_096),
             name: None,
+            has_repeats: false,
         };
         let (one, mut authors) = (vec![("ann".parse().unwrap(), delivery)], Authors::default());
         [0, 2].into_iter().for_each(|share| authors.add(share, 1, one.clone()));

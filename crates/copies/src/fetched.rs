@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use countdown_content::Kind;
 use countdown_model::delivery::{Base, Content, Replace};
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
@@ -35,7 +36,7 @@ pub struct Fetched {
     guard: Guard,
     /// As it was when it was first needed.
     index: OnceLock<HashMap<SharePath, Row>>,
-    keeps_modes: bool,
+    pub(crate) keeps_modes: bool,
     /// What downloads of other shares have put in the same folder.
     others: OnceLock<Record>,
 }
@@ -95,7 +96,7 @@ impl Candidate {
             is_shared: false,
             ignores_case,
         };
-        let guard = Guard::new(record.clone(), rules, Arc::default());
+        let guard = Guard::new(record.clone(), rules, Arc::default()).of_own_work();
         Some(Fetched {
             top,
             record,
@@ -142,7 +143,10 @@ impl Fetched {
     /// Whether an update that was cut off has left it open which file the copy last had at `path`.
     pub fn is_in_doubt(&self, path: &SharePath) -> bool {
         match self.contents(path).len() {
-            1 => self.indexed().get(path).is_some_and(|it| !it.is_settled()),
+            1 => {
+                let is_arriving = self.record.lock().is_arriving(self.guard.place(path));
+                is_arriving || self.indexed().get(path).is_some_and(|it| !it.is_settled())
+            }
             count => count > 1,
         }
     }
@@ -169,7 +173,7 @@ impl Fetched {
 
     fn base(&self, path: &SharePath, hash_start: [u8; 10]) -> Base {
         let executable = match self.indexed().get(path) {
-            Some(&Row { content, state: State::Arriving { executable } })
+            Some(&Row { content, state: State::Arriving { executable }, .. })
                 if content == hash_start =>
             {
                 Some(executable)
@@ -210,10 +214,10 @@ impl Fetched {
         self.record.lock().end_renames();
     }
 
-    /// Notes that others may have made the submitted changes at `paths` first. Undoing those then undoes theirs.
-    pub fn on_overtaken(&self, paths: &[SharePath]) -> Result<(), Refusal> {
+    /// Notes that the share may have had later changes of this copy's at `paths` than the record says.
+    pub(crate) fn doubt(&self, paths: &[SharePath]) -> Result<(), Refusal> {
         let mut record = self.record.lock();
-        paths.iter().for_each(|path| record.end_own_past(self.guard.place(path)));
+        paths.iter().for_each(|path| record.add_doubt(self.guard.place(path), Mark::UNCONFIRMED));
         record.save()
     }
 
@@ -306,11 +310,13 @@ impl Fetched {
     }
 
     /// Notes that the share has the `items` with these contents, and lacks the `deleted` files. They count as
-    /// downloaded from now on, so a later version replaces them without a word.
-    pub fn on_submitted(
+    /// downloaded from now on, so a later version replaces them without a word. Others may have made the changes
+    /// at the `overtaken` paths first, so undoing those undoes theirs.
+    pub(crate) fn on_submitted(
         &self,
         items: &[(Item, Option<Content>)],
         deleted: &[SharePath],
+        overtaken: &[SharePath],
     ) -> Result<(), Refusal> {
         // First, as a folder may have taken a deleted file's name.
         deleted.iter().for_each(|path| self.forget(path));
@@ -341,6 +347,7 @@ impl Fetched {
                 }
             }
         }
+        overtaken.iter().for_each(|path| self.record.lock().end_own_past(self.guard.place(path)));
         self.guard.update_index();
         self.record.lock().save().map_err(|why| {
             Refusal::LocalFault(format!(
@@ -349,10 +356,43 @@ impl Fetched {
         })
     }
 
+    /// Notes what `share` has published from the folder, with `None` for a deletion. It counts as found in the copy,
+    /// so no download deletes it.
+    pub fn on_shared(&self, changes: &[(SharePath, Option<Kind>)]) -> Result<(), Refusal> {
+        for (path, kind) in changes {
+            let Some(kind) = kind else {
+                self.forget(path);
+                continue;
+            };
+            let (place, mark) = (self.guard.place(path), Mark::of(kind));
+            let content = kind.file().map(|it| (it.hash, it.attributes.executable));
+            let had = self.contents(path);
+            self.record.lock().on_own_change((place, &had), content.map(|it| it.0));
+            // A file whose mode alone has changed is still the one that a download wrote.
+            let is_same = |other: Mark| other.content() == mark.content() && other != other.put();
+            self.record.lock().settle(place, mark, u64::MAX, is_same);
+            self.guard.note_executable(place, content.map(|it| it.1));
+            self.guard.on_placed(path, mark);
+            let state = match kind {
+                Kind::File(_) => State::File(None),
+                Kind::Link(_) => State::Link,
+                Kind::Folder(_) => State::Folder,
+            };
+            self.guard.on_stamped(path, state);
+        }
+        self.guard.update_index();
+        self.record.lock().save()
+    }
+
     /// Those of `paths` that this copy has never fetched or submitted, as far as it remembers.
     pub fn never_had(&self, mut paths: Vec<SharePath>) -> BTreeSet<SharePath> {
         paths.retain(|path| !self.knows(path));
         paths.into_iter().filter(|path| !self.indexed().contains_key(path)).collect()
+    }
+
+    /// Whether the folder has nothing at `path` now.
+    pub fn lacks(&self, path: &SharePath) -> bool {
+        self.top.join(path.as_str()).symlink_metadata().is_err()
     }
 
     pub fn has_index(&self) -> bool {
@@ -362,6 +402,15 @@ impl Fetched {
     pub(crate) fn indexed(&self) -> &HashMap<SharePath, Row> {
         self.index
             .get_or_init(|| self.record.lock().index().map(|it| it.read()).unwrap_or_default())
+    }
+
+    /// Whether the folder `local` is the very one that a download or a submission has left at `path`.
+    pub(crate) fn is_same_folder(&self, path: &SharePath, local: &Path) -> bool {
+        File::open(local).and_then(|it| Identity::of(&it)).is_ok_and(|it| {
+            path.is_root()
+                || self.record.lock().claim(self.guard.place(path), Mark::FOLDER, it)
+                    == Claim::Written
+        })
     }
 
     /// The same for all names that this disk takes for one.

@@ -16,7 +16,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, readlinkat};
 
-use super::index::{Row, State};
+use super::index::{Moment, Row, State};
 use super::later::LaterCheck;
 use super::marks::{Claim, Identity, Key, Mark, is_another_users};
 use super::options::{Changes, FindSpared};
@@ -33,6 +33,8 @@ pub(super) struct Guard {
     rules: Rules,
     /// The record's clock when the download began.
     began: u64,
+    /// See [`Row::since`].
+    since: Option<Moment>,
     /// A file is looked at twice before it is displaced, and this saves hashing it again.
     hashed: Mutex<HashMap<Stamp, Mark>>,
     /// What was found to be the copy's. Another download may drop its mark while it is moved aside.
@@ -96,6 +98,7 @@ impl Guard {
             record,
             rules,
             began,
+            since: Some(Moment::now()),
             hashed,
             written,
             first_names,
@@ -111,6 +114,11 @@ impl Guard {
             still_open: Mutex::default(),
             changes,
         }
+    }
+
+    /// For one that notes the user's own work, and downloads nothing.
+    pub fn of_own_work(self) -> Self {
+        Self { since: None, ..self }
     }
 
     pub fn sparing(self, find: Option<FindSpared>) -> Self {
@@ -219,16 +227,24 @@ impl Guard {
         self.stamped.lock().push((path.clone(), state));
     }
 
-    /// Marks a file that is about to be named `path`. [`Self::save`] must come before that.
-    pub fn on_arriving(&self, path: &SharePath, mark: Mark, executable: bool) {
+    /// Marks a file or link that is about to be named `path`, and may never be. [`Self::save`] must come before that.
+    pub fn mark_arriving(&self, path: &SharePath, mark: Mark) {
+        self.record.lock().add_doubt(self.place(path), Mark::ARRIVING);
         self.mark(path, mark);
-        let row = Row { content: mark.content(), state: State::Arriving { executable } };
+    }
+
+    /// The same for a file, whose name and mode the index then has too.
+    pub fn on_arriving(&self, path: &SharePath, mark: Mark, executable: bool) {
+        self.mark_arriving(path, mark);
+        let state = State::Arriving { executable };
+        let row = Row { content: mark.content(), state, since: self.since };
         self.unsettled.lock().push((path.clone(), row));
     }
 
     /// Notes that `path` is about to be deleted, so that its absence is not taken for the user's doing.
     pub fn on_leaving(&self, path: &SharePath) {
-        self.add_to_index(&[(path.clone(), Row { content: [0; 10], state: State::Leaving })]);
+        let row = Row { content: [0; 10], state: State::Leaving, since: None };
+        self.add_to_index(&[(path.clone(), row)]);
     }
 
     fn add_to_index(&self, rows: &[(SharePath, Row)]) {
@@ -245,7 +261,7 @@ impl Guard {
             HashMap::<_, _>::from_iter(self.placed.lock().iter().map(|it| (it.0.key(), it.1)));
         let row = |(path, state): (SharePath, _)| {
             let content = placed.get(&self.place(&path).key())?.content();
-            Some((path, Row { content, state }))
+            Some((path, Row { content, state, since: self.since }))
         };
         self.add_to_index(&Vec::from_iter(stamped.into_iter().filter_map(row)));
     }

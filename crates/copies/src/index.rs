@@ -44,7 +44,13 @@ pub struct Stamp([u8; 12]);
 pub(crate) struct Row {
     pub content: [u8; 10],
     pub state: State,
+    /// When the download began that brought these bytes. `None` for the copy's own work.
+    pub since: Option<Moment>,
 }
+
+/// Microseconds since 1970.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Moment(i64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum State {
@@ -58,6 +64,16 @@ pub(crate) enum State {
     },
     /// A download was about to delete it.
     Leaving,
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        Self(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64)
+    }
+
+    pub fn new(seconds: i64, nanoseconds: i64) -> Self {
+        Self(seconds.saturating_mul(1_000_000).saturating_add(nanoseconds / 1_000))
+    }
 }
 
 impl Row {
@@ -93,7 +109,9 @@ impl Index {
 
     pub fn read(&self) -> HashMap<SharePath, Row> {
         let bytes = fs::read(&self.0).unwrap_or_default();
-        bytes.split(|byte| *byte == 0).filter_map(decode).collect()
+        let mut all = HashMap::new();
+        bytes.split(|byte| *byte == 0).filter_map(decode).for_each(|it| take_in(&mut all, it));
+        all
     }
 
     /// If it rewrites the file, it keeps only the paths that are `known`.
@@ -116,7 +134,7 @@ impl Index {
         }
         let mut all = self.read();
         all.retain(|path, _| known(path));
-        all.extend(rows.iter().cloned());
+        rows.iter().for_each(|it| take_in(&mut all, it.clone()));
         let (rows, staged) = (encode(all.iter()), self.0.with_added_extension("new"));
         fs::write(&staged, [format!("{:016x}\0", rows.len()).into_bytes(), rows].concat())?;
         fs::rename(staged, &self.0)
@@ -127,24 +145,34 @@ impl Index {
     }
 }
 
+/// Bytes that are only seen again keep their `since`.
+fn take_in(all: &mut HashMap<SharePath, Row>, (path, row): (SharePath, Row)) {
+    let known = all.entry(path).or_insert(row);
+    let is_seen_again = row.is_settled() && known.content == row.content;
+    *known = Row { since: if is_seen_again { known.since } else { row.since }, ..row };
+}
+
 fn encode<'a>(rows: impl Iterator<Item = (&'a SharePath, &'a Row)>) -> Vec<u8> {
-    let text = |(path, Row { content, state }): (&SharePath, &Row)| {
+    let text = |(path, Row { content, state, since }): (&SharePath, &Row)| {
         let stamp = match state {
             State::File(Some(stamp)) => hex::encode(stamp.0),
             _ => WORDS.iter().filter(|it| it.0 == *state).map(|it| it.1).collect(),
         };
-        format!("{} {stamp} {}\0", hex::encode(content), path.as_str())
+        let since = since.map(|it| format!("@{:x}", it.0)).unwrap_or_default();
+        format!("{}{since} {stamp} {}\0", hex::encode(content), path.as_str())
     };
     rows.map(text).collect::<String>().into_bytes()
 }
 
 fn decode(row: &[u8]) -> Option<(SharePath, Row)> {
     let mut parts = str::from_utf8(row).ok()?.splitn(3, ' ');
-    let content = hex::FromHex::from_hex(parts.next()?).ok()?;
+    let mut first = parts.next()?.split('@');
+    let content = hex::FromHex::from_hex(first.next()?).ok()?;
+    let since = first.next().and_then(|it| i64::from_str_radix(it, 16).ok()).map(Moment);
     let stamp = parts.next()?;
     let stamped = || Some(State::File(Some(Stamp(hex::FromHex::from_hex(stamp).ok()?))));
     let state = WORDS.iter().find(|it| it.1 == stamp).map(|it| it.0).or_else(stamped)?;
-    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, state }))
+    Some((SharePath::canonical(parts.next()?).ok()?, Row { content, state, since }))
 }
 
 #[cfg(test)]
@@ -158,7 +186,11 @@ mod tests {
         let row = |path: &str, take| {
             (
                 path.parse().unwrap(),
-                Row { content: [take; 10], state: State::File(Some(Stamp([take; 12]))) },
+                Row {
+                    content: [take; 10],
+                    state: State::File(Some(Stamp([take; 12]))),
+                    since: Some(Moment(take.into())),
+                },
             )
         };
         index.add(&[row("a b\nc", 1), row("gone", 1)], |_| true).unwrap();

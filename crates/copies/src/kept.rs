@@ -697,6 +697,7 @@ fn without_unchanged(mut inventory: Inventory, record: &Record, top: &Path) -> I
             index.get(path).is_some_and(|it| it.is_settled() && it.content == content)
                 && record.knows(place)
                 && record.doubts_at(place).next().is_none()
+                && !record.is_arriving(place)
                 && record.marks_at(place).all(|(_, mark, _)| mark.content() == content)
                 && record.has(place.of_mode(), Mark::EXECUTABLE) == file.attributes.executable;
         !(is_unchanged && top.join(path.as_str()).symlink_metadata().is_ok_and(|it| it.is_file()))

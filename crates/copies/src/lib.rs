@@ -33,6 +33,7 @@ mod naming;
 mod options;
 mod own_past;
 mod partial;
+mod put_back;
 mod readers;
 mod record;
 mod remote;
@@ -59,7 +60,7 @@ pub use kept::{Extras, KeptCopy, Updated};
 pub use marks::Mark;
 pub use options::{Changes, Existing, Kept, Progress};
 pub use remote::{Folder, Remote};
-pub use sending::Sending;
+pub use sending::{Last, Sending};
 pub use shortfall::Shortfall;
 pub use survey::Survey;
 

@@ -68,6 +68,8 @@ impl Mark {
     pub(crate) const UNCONFIRMED: Self = Self([8; 16]);
     /// The same in a folder that began with no fetched file: only an earlier folder at its path had this.
     pub(crate) const INHERITED: Self = Self([9; 16]);
+    /// At a path's place for doubts: a download was about to give a file or link this name.
+    pub(crate) const ARRIVING: Self = Self([10; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {

@@ -82,7 +82,7 @@ impl Destination {
         for (path, link) in links {
             let is_there = self.excuse(self.has_link(path, link, &mut last))?;
             if let (Some(guard), Some(false)) = (&self.guard, is_there) {
-                guard.mark(path, Mark::link(link.target().as_bytes()).intended());
+                guard.mark_arriving(path, Mark::link(link.target().as_bytes()).intended());
             }
             present.extend(is_there.map(|_| (path, link)));
         }

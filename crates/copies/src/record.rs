@@ -189,7 +189,7 @@ impl Record {
         _ = deep::walk(folder, |file, status| {
             let Some(path) = path_of(file) else { return Ok(false) };
             if !status.is_dir() && scope.covers(&path) {
-                self.add(Place::of(&path, false).of_doubts(), Mark::UNCONFIRMED);
+                self.add_doubt(Place::of(&path, false), Mark::UNCONFIRMED);
             }
             Ok(scope.reveals(&path))
         });
@@ -204,7 +204,17 @@ impl Record {
 
     /// The marks that say why those at `place` may not describe this folder.
     pub fn doubts_at(&self, place: Place) -> impl Iterator<Item = Mark> {
-        self.marks_at(place.of_doubts()).map(|it| it.1)
+        self.marks_at(place.of_doubts()).map(|it| it.1).filter(|it| it.is_a_doubt())
+    }
+
+    /// Adds a mark at the place for doubts, which goes once `place` is [settled](Self::settle).
+    pub fn add_doubt(&mut self, place: Place, mark: Mark) {
+        self.add(place.of_doubts(), mark);
+    }
+
+    /// Whether a mark at `place` may be of something that never got its name.
+    pub fn is_arriving(&self, place: Place) -> bool {
+        self.has(place.of_doubts(), Mark::ARRIVING)
     }
 
     /// True also if `folder` cannot be searched.

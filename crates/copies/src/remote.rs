@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_content::{Entry, FileEntry, Kind, Modified, Probe, ProvenRuns};
 use countdown_model::refill::Terms;
-use countdown_model::writing::DeliveryName;
+use countdown_model::writing::{DeliveryName, Fate};
 use countdown_model::{GroupId, Hash, Origin, Refusal, Scope, ShareId, SharePath};
 use countdown_publishing::{LaterWork, Record};
 use countdown_scheduler::Depth;
@@ -102,11 +102,11 @@ pub trait Remote: Clone + Send + Sync + 'static {
         overwrites: bool,
     ) -> impl Future<Output = Result<LaterWork, Refusal>> + Send;
 
-    /// Whether this device's delivery with that `name` is published. If not, it never will be.
+    /// What has become of this device's delivery with that `name`. It cannot be published later.
     fn settle_delivery(
         &self,
         name: DeliveryName,
-    ) -> impl Future<Output = Result<bool, Refusal>> + Send;
+    ) -> impl Future<Output = Result<Fate, Refusal>> + Send;
 
     /// Where the device keeps its cached listings, and the records of its copies.
     fn cache_dir(&self) -> Option<&Path>;

@@ -10,9 +10,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_host::{durable, files};
-use countdown_model::delivery::{Action, Spelled};
-use countdown_model::writing::DeliveryName;
+use countdown_model::delivery::{Action, Content, Spelled};
+use countdown_model::writing::{DeliveryName, Fate};
 use countdown_model::{Refusal, SharePath};
+use countdown_publishing::Record as BaseRecord;
 use serde::{Deserialize, Serialize};
 
 use super::Remote;
@@ -25,6 +26,18 @@ use super::record::SUBMISSIONS;
 pub struct Sending {
     copy: Arc<Fetched>,
     file: File,
+    /// The folder's record for `share`.
+    shared: Option<BaseRecord>,
+}
+
+/// What became of a submission that was cut off.
+#[derive(Default)]
+pub struct Last {
+    pub published: Vec<SharePath>,
+    /// Whether those are all of its paths.
+    pub is_all: bool,
+    /// The paths of which the group no longer knows that.
+    pub forgotten: Vec<SharePath>,
 }
 
 /// What one receiver was to commit.
@@ -40,10 +53,10 @@ struct Sent {
 
 impl Sending {
     /// Waits until no other submission from `copy` runs.
-    pub fn begin(copy: Arc<Fetched>) -> Result<Self, Refusal> {
+    pub fn begin(copy: Arc<Fetched>, shared: Option<BaseRecord>) -> Result<Self, Refusal> {
         let file = open(&copy).and_then(|file| file.lock().map(|()| file)).map_err(failed)?;
         copy.record.lock().refresh();
-        Ok(Self { copy, file })
+        Ok(Self { copy, file, shared })
     }
 
     /// Call it before any of the `parts` is committed. It waits for the disk.
@@ -69,23 +82,34 @@ impl Sending {
         self.file.set_len(0).ok();
     }
 
-    /// Brings the record up to date with what was noted. `settle` asks the group whether a name is published.
-    /// Gives the paths that are, and whether those are all.
-    pub async fn settle<F: Future<Output = Result<bool, Refusal>>>(
+    /// Brings the record up to date with what was noted. `settle` asks the group about a name. The note stays if
+    /// some of it is forgotten.
+    pub async fn settle<F: Future<Output = Result<Fate, Refusal>>>(
         self: &Arc<Self>,
         settle: impl Fn(DeliveryName) -> F,
-    ) -> Result<(Vec<SharePath>, bool), Refusal> {
-        let (own, mut published, mut is_all) = (self.clone(), Vec::new(), true);
+    ) -> Result<Last, Refusal> {
+        let (own, mut parts) = (self.clone(), Vec::new());
         for (name, changes) in blocking(move || own.read().map_err(failed)).await? {
-            match settle(name).await? {
-                true => published.extend(changes),
-                false => is_all = false,
-            }
+            parts.push((settle(name).await?, changes));
         }
-        let (own, paths) =
-            (self.clone(), published.iter().map(|it| it.path.path().clone()).collect());
-        blocking(move || own.record(published)).await?;
-        Ok((paths, is_all))
+        let own = self.clone();
+        blocking(move || own.record(parts)).await
+    }
+
+    /// Notes that the share has the `items` with these contents, and lacks the `deleted` files. If it had some of
+    /// that already, none of it is the copy's own to take back.
+    pub fn on_published(
+        &self,
+        items: &[(Item, Option<Content>)],
+        deleted: &[SharePath],
+        sent: Vec<(SharePath, Action)>,
+        has_repeats: bool,
+    ) -> Result<(), Refusal> {
+        let overtaken = sent.iter().filter(|_| has_repeats).map(|it| it.0.clone());
+        self.copy.on_submitted(items, deleted, &Vec::from_iter(overtaken))?;
+        // If this fails, `share` takes the changes for another's, and asks.
+        self.shared.iter().for_each(|it| _ = it.note_submitted(&sent));
+        Ok(())
     }
 
     /// A note that is cut short was never followed by a commit.
@@ -96,11 +120,33 @@ impl Sending {
         Ok(serde_json::from_slice(&bytes).unwrap_or_default())
     }
 
-    fn record(&self, mut published: Vec<Sent>) -> Result<(), Refusal> {
+    fn record(&self, parts: Vec<(Fate, Vec<Sent>)>) -> Result<Last, Refusal> {
         let copy = &self.copy;
         copy.record.lock().refresh();
-        // The record has something later at the other paths.
-        published.retain(|it| copy.contents(it.path.path()) == it.had);
+        let is_all = parts.iter().all(|it| it.0.is_published());
+        let mut last = Last { is_all, ..Last::default() };
+        let paths = |all: &[Sent]| Vec::from_iter(all.iter().map(|it| it.path.path().clone()));
+        for (fate, mut sent) in parts {
+            if fate.is_published() {
+                last.published.extend(paths(&sent));
+            }
+            // The record has something later at the other paths.
+            sent.retain(|it| copy.contents(it.path.path()) == it.had);
+            match fate {
+                Fate::Published { has_repeats } => self.record_published(sent, has_repeats)?,
+                Fate::Forgotten => last.forgotten.extend(paths(&sent)),
+                Fate::Unpublished => {}
+            }
+        }
+        match last.forgotten.is_empty() {
+            true => self.forget(),
+            false => copy.doubt(&last.forgotten)?,
+        }
+        Ok(last)
+    }
+
+    fn record_published(&self, published: Vec<Sent>, has_repeats: bool) -> Result<(), Refusal> {
+        let sent = Vec::from_iter(published.iter().map(|it| (it.path.path().clone(), it.action)));
         let (mut items, mut deleted) = (Vec::new(), Vec::new());
         for Sent { path, action, .. } in published {
             let kind = match action {
@@ -111,13 +157,14 @@ impl Sending {
                     continue;
                 }
             };
-            items.push((Item { local: copy.top.join(path.text()), path, kind }, action.content()));
+            let local = self.copy.top.join(path.text());
+            items.push((Item { local, path, kind }, action.content()));
         }
-        if !(items.is_empty() && deleted.is_empty()) {
-            copy.on_submitted(&items, &deleted)?;
+        if sent.is_empty() {
+            Ok(())
+        } else {
+            self.on_published(&items, &deleted, sent, has_repeats)
         }
-        self.forget();
-        Ok(())
     }
 }
 
@@ -138,12 +185,15 @@ pub(super) async fn settle_in(folder: &Path, version: &impl Remote) -> Result<()
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => Ok(None),
             locked => locked
-                .map(|()| Some(Arc::new(Sending { copy, file })))
+                .map(|()| Some(Arc::new(Sending { copy, file, shared: None })))
                 .map_err(|it| failed(it.into())),
         }
     };
     let Some(sending) = blocking(begin).await? else { return Ok(()) };
-    sending.settle(|name| version.settle_delivery(name)).await.map(drop)
+    sending.settle(|name| version.settle_delivery(name)).await?;
+    // The download shows what the share has at any forgotten paths, which are in doubt until then.
+    sending.forget();
+    Ok(())
 }
 
 fn open(copy: &Fetched) -> io::Result<File> {

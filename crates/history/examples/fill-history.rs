@@ -96,7 +96,8 @@ async fn main() -> Result<(), Failure> {
             reverts_to: None,
         };
         let message = format!("a new take of {within}");
-        let delivery = Delivery { cap, within, marks: Vec::new(), message, name: None };
+        let delivery =
+            Delivery { cap, within, marks: Vec::new(), message, name: None, has_repeats: false };
         let request = RequestName::from_random(client.group().network().random());
         client.commit(request, announcement, vec![delivery]).await?;
         basis.newest = Some(version.root);

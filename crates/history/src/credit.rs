@@ -59,7 +59,14 @@ mod tests {
             let (cap, within) = (CapId([0; 8]), within.parse().unwrap());
             (
                 by.parse().unwrap(),
-                Delivery { cap, within, marks, message: String::new(), name: None },
+                Delivery {
+                    cap,
+                    within,
+                    marks,
+                    message: String::new(),
+                    name: None,
+                    has_repeats: false,
+                },
             )
         };
         Found {

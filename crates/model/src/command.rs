@@ -233,7 +233,7 @@ pub enum Command {
     /// `Issued`: the pooled children that are the holder's further windows. It first makes any that are
     /// allowed and missing.
     OpenWindows { cap: CapId },
-    /// `Settled`. Tells whether the caller's delivery with this name is published. If not, it never will be.
+    /// `Settled`. Tells what has become of the caller's delivery with this name, and bars it if it is on its way.
     SettleDelivery(crate::writing::DeliveryName),
     /// `Ok`. An owner names the version with this number and root, which then stays until the tag goes.
     Tag { share: Name, tag: Name, number: u64, root: Hash },
@@ -342,9 +342,7 @@ pub enum Done {
     Started(RunId),
     TeamRemoved(Box<TeamReceipt>),
     Left(Box<LeaveReceipt>),
-    Settled {
-        is_published: bool,
-    },
+    Settled(crate::writing::Fate),
 }
 
 /// What a device has ended by leaving. It is stored, since that device can ask nothing afterwards.

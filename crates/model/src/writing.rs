@@ -8,6 +8,8 @@
 //! overwrite the same paths. Each has its own count and window. They are issued, drawn, renewed and
 //! revoked together, and users know them by the id of the half that reads.
 
+use std::time::SystemTime;
+
 use serde::{Deserialize, Serialize};
 
 use crate::command::Version;
@@ -86,12 +88,40 @@ pub struct Delivery {
     pub marks: Vec<u32>,
     pub message: String,
     pub name: Option<DeliveryName>,
+    /// Whether the share had some of its changes already.
+    pub has_repeats: bool,
 }
 
-/// A writer chooses it at random, and stores it before the commit. The group publishes under one name at most
+/// A writer makes it up, and stores it before the commit. The group publishes under one name at most
 /// once, and [tells the writer](crate::command::Command::SettleDelivery) whether it has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeliveryName(pub u64);
+
+/// What has become of the delivery with some name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// See [`Delivery::has_repeats`].
+    Published {
+        has_repeats: bool,
+    },
+    Unpublished,
+    /// It may have been published, before the device's latest deliveries.
+    Forgotten,
+}
+
+impl DeliveryName {
+    /// Later names should be greater. If a clock is wrong, more of them are [forgotten](Fate::Forgotten).
+    pub fn new(now: SystemTime, random: u32) -> Self {
+        let seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        Self(seconds << u32::BITS | u64::from(random))
+    }
+}
+
+impl Fate {
+    pub fn is_published(self) -> bool {
+        matches!(self, Self::Published { .. })
+    }
+}
 
 /// Stands for `path` among the few of one version.
 pub fn mark(path: &SharePath) -> u32 {

@@ -49,7 +49,7 @@ impl Share {
             version,
             excludes,
             has_only_part,
-            replaced,
+            replaced: replaced.clone(),
             touched,
             reverts_to: None,
         };
@@ -84,6 +84,7 @@ impl Share {
         let withdrawals = Withdrawals::of(&context.home, client, name, start);
         let withdrawn = proposal(shared).merge.withdrawn();
         withdrawals.add(&withdrawn, share.number + 1).await?;
+        withdrawals.note_replaced(&replaced)?;
         if start.rules.add_to(&start.basis) {
             withdrawals.note_new_excludes(start.number_of(version))?;
         }

@@ -29,7 +29,9 @@ pub(super) async fn replaced(
     let mut undone = proposal.merge.undoing(&found);
     if let Some(batch) = delivered {
         // What the receiver's folder has seen says nothing of a writer's copy.
-        let mut blamed = proposal.merge.bringing_back(&found);
+        let mut traced = withdrawals.dropped_by_group(&proposal.merge)?;
+        traced.extend(&found);
+        let mut blamed = proposal.merge.bringing_back(&traced);
         blamed.retain(|it| batch.reverting(it) == Reverting::Refused);
         undone.retain(|it| batch.reverting(it) != Reverting::Allowed);
         blamed.extend(undone.iter().filter(|it| batch.writes(it)).cloned());

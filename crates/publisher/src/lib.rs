@@ -28,6 +28,7 @@ mod preparing;
 mod presence;
 mod publish;
 mod questions;
+mod replaced;
 mod revert;
 mod round;
 mod since_backup;

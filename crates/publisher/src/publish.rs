@@ -261,6 +261,12 @@ impl Share {
             tracing::warn!("cannot note the version for a restore: {error}");
         }
         self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
+        if round.delivered.is_none()
+            && let Err(error) =
+                self.tell_copy(client, library, &start, (version.root, proposal)).await
+        {
+            tracing::warn!("cannot note what was shared for `submit`: {error}");
+        }
         start.rules.remember(&context.home, &start.basis, start.number_of(version))?;
         Ok(Try::Published(turn, start.into(), shared, offers))
     }
@@ -279,6 +285,28 @@ impl Share {
             now.is_ok_and(|now| Some(now.newest) != start.newest())
         };
         if is_unavailable && has_moved().await { Ok(Try::Overtaken(error)) } else { Err(error) }
+    }
+
+    /// If the folder is also a download, its next `submit` must build on the changes of the version `root`.
+    async fn tell_copy(
+        &self,
+        client: &Client,
+        library: &Library,
+        start: &Start,
+        (root, proposal): (Hash, &Proposal),
+    ) -> Result<()> {
+        let changes = &proposal.merge.changes;
+        let Some(share) =
+            start.share.as_ref().filter(|_| !changes.is_empty() && proposal.is_in_place())
+        else {
+            return Ok(());
+        };
+        let Some(copy) = client.copy_in(&self.folder, share.id).await? else { return Ok(()) };
+        block_in_place(|| {
+            let version = library.unbound_catalog(&self.name, root)?;
+            let kinds = changes.iter().map(|it| Ok((it.path.clone(), version.kind_of(&it.path)?)));
+            Ok(copy.on_shared(&kinds.collect::<Result<Vec<_>>>()?)?)
+        })
     }
 
     /// Records that the `newest` version has the folder's changes.

@@ -254,6 +254,7 @@ impl Attempt<'_> {
         ShareRecords::new(home).record(client, name, share.id, &share.creator).await?;
         block_in_place(|| library.bind(name, version.root, share.id))?;
         withdrawals.add(&merge.withdrawn(), number).await?;
+        withdrawals.note_replaced(&replaced)?;
         let mut offers =
             Some(offer(client, home, library.clone(), share, version.root, None).await?);
         // The mirror that has the files may not have been the first to take the offer.

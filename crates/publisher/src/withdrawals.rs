@@ -22,6 +22,7 @@ use countdown_publishing::{Change, FoldersRules, Merge, Proposal, Sharing};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 
+use super::replaced::ReplacedList;
 use super::since_backup::{SinceBackup, mark, owners_number};
 use super::start::Start;
 use super::wording::named;
@@ -113,6 +114,24 @@ impl<'a> Withdrawals<'a> {
             found.extend(listed.into_values());
         }
         Ok(found)
+    }
+
+    /// The files that this device has replaced and `merge` would bring back, if the group may have dropped their
+    /// traces. Their versions are not known.
+    pub fn dropped_by_group(&self, merge: &Merge) -> Result<Vec<Replacement>> {
+        let Some(share) = self.view.filter(|it| it.untraced > 1) else { return Ok(Vec::new()) };
+        let found = self.on_disk(|| self.replaced_list(share).among(&merge.traces()))?;
+        Ok(found.into_iter().map(|trace| Replacement { trace, number: 0, is_own: true }).collect())
+    }
+
+    /// Call it before a version is published that replaces the files with these `traces`.
+    pub fn note_replaced(&self, traces: &[u64]) -> Result<()> {
+        self.view.map_or(Ok(()), |share| self.on_disk(|| self.replaced_list(share).add(traces)))
+    }
+
+    fn replaced_list(&self, share: &ShareView) -> ReplacedList {
+        let group = self.client.group().roster().group;
+        ReplacedList(self.list.folder().join(format!("replaced-{group}-{}", share.id)))
     }
 
     /// Asks about the files that another user has published from the folder, and that are gone there.

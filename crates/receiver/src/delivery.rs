@@ -141,6 +141,10 @@ impl Delivery {
         self.changes.iter().map(|it| it.path.path())
     }
 
+    pub fn deletions(&self) -> u64 {
+        self.changes.iter().filter(|it| it.action == Action::Delete).count() as u64
+    }
+
     /// The deepest path that is, or lies above, all of its paths.
     pub fn within(&self) -> SharePath {
         let mut common = self.paths().next().cloned().unwrap_or_default();

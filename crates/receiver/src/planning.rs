@@ -326,6 +326,7 @@ pub fn batch_of(store: &Arc<Store>, group: &[Planned]) -> Option<Batch> {
                 within: within.clone(),
                 marks: delivery.marks(within, &places),
                 message: delivery.message.clone(),
+                has_repeats: plan.tally.unchanged > 0 || plan.tally.deleted < delivery.deletions(),
                 // A repeat that changes nothing passes, also if the group has its name already.
                 name: delivery.name.filter(|_| {
                     !plan.steps.is_empty() || plan.wanted.iter().any(|it| it.behind.is_some())

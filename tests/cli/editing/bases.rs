@@ -2,6 +2,9 @@
 
 use std::fs::Permissions;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::time::SystemTime;
+
+use countdown_model::writing::DeliveryName;
 
 use super::*;
 use crate::common::copy_folder;
@@ -217,4 +220,73 @@ fn a_job_that_has_fetched_nothing_where_it_writes_replaces_an_earlier_try() {
     assert_says(&job.refused(2, &format!("put {} job --replace", grant(""))), &["--allow-revert"]);
     job.ok(&format!("put {} job --replace", grant(" --path out")));
     assert_eq!(text(&cluster, "reel/out/frame"), "second try");
+}
+
+#[test]
+fn a_submit_that_never_heard_of_its_commit_learns_whether_a_colleague_came_first() {
+    let cluster = studio(0);
+    let (_, ana) = (fetched(&cluster), cluster.agent(1));
+    write(cluster.path("ben/a/one"), "one fix");
+    cluster.agent(2).ok("submit ben");
+    ["ana/a/one", "ana/a/new"].into_iter().for_each(|it| write(cluster.path(it), "one fix"));
+    submit_unheard(&cluster);
+    write(cluster.path("ana/a/one"), "a/one");
+    assert_says(&ana.refused(2, "submit ana"), &["a/one", "--allow-revert"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_submit_that_the_group_has_forgotten_is_not_taken_for_unpublished() {
+    let cluster = studio(0);
+    let (_, ana, ben) = (fetched(&cluster), cluster.agent(1), cluster.agent(2));
+    write(cluster.path("ana/a/new"), "hers");
+    submit_unheard(&cluster);
+    let client = countdown_client::Client::open(&ana.home).unwrap();
+    for _ in 0..64 {
+        client.settle_delivery(DeliveryName::new(SystemTime::now(), rand::random())).await.unwrap();
+    }
+    ben.ok("get reel ben --delete");
+    remove(&cluster, "ben/a/new");
+    ben.ok("submit ben --delete");
+    write(cluster.path("ana/a/new"), "hers, edited");
+    assert_says(&ana.refused(2, "submit ana"), &["a/new", "forgotten", "--allow-revert"]);
+
+    // To take it back is no change of the copy, but may be one of the share.
+    remove(&cluster, "ana/a/new");
+    assert_says(&ana.refused(2, "submit ana --delete"), &["a/new", "forgotten"]);
+    write(cluster.path("ana/a/new"), "hers, edited");
+    ana.ok("get reel ana --delete");
+    assert_says(&ana.refused(2, "submit ana"), &["a/new", "--allow-revert"]);
+    write(cluster.path("ana/a/one"), "other work");
+    assert_eq!(ana.ok("submit ana/a/one"), "submitted: 1 changed");
+    assert_eq!(ana.ok("submit ana --allow-revert"), "submitted: 1 added");
+}
+
+#[test]
+fn a_power_cut_in_a_get_lets_no_new_file_replace_one_that_never_arrived() {
+    let cluster = studio(0);
+    let (_, ana) = (fetched(&cluster), cluster.agent(1));
+    write(cluster.path("ben/a/new"), "ben's");
+    cluster.agent(2).ok("submit ben");
+    let only_file = |folder| {
+        let folder = cluster.path("homes/agent-1/cache").join(folder);
+        folder.read_dir().unwrap().next().unwrap().unwrap().path()
+    };
+    let (index, record) = (only_file("indexes"), only_file("copies"));
+    let (synced, start) = (fs::read(&index).unwrap(), fs::read(&record).unwrap().len());
+    ana.ok("get reel ana --delete");
+
+    // The record has only what was saved before the rename. The rename and the index were never synced.
+    let mut saved = fs::read(&record).unwrap();
+    let added = saved[start..].chunks(33).take_while(|row| row[0] == b'+').count();
+    saved.truncate(start + 33 * added);
+    fs::write(record, saved).unwrap();
+    fs::write(index, synced).unwrap();
+    write(cluster.path("saving"), "hers");
+    rename(&cluster, "saving", "ana/a/new");
+    assert_says(&ana.refused(2, "submit ana"), &["a/new", "cut off"]);
+    remove(&cluster, "ana/a/new");
+    ana.ok("get reel ana --delete");
+    write(cluster.path("saving"), "hers");
+    rename(&cluster, "saving", "ana/a/new");
+    assert_eq!(ana.ok("submit ana"), "submitted: 1 changed");
 }

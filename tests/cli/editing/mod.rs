@@ -1,5 +1,6 @@
 //! Edit capabilities, shares' names and `submit`.
 
+mod backups;
 mod bases;
 mod grants;
 mod guide;

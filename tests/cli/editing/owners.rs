@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::*;
-use crate::common::{MIB, eventually, noise};
+use crate::common::{MIB, copy_folder, eventually, noise};
 
 fn megabytes_in(cluster: &Cluster, home: &str) -> u64 {
     let mut du = cluster.command("du");
@@ -122,18 +122,21 @@ fn a_submit_brings_back_no_deleted_file_that_its_folder_had_shared() {
     let (server, laptop, ana) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
     server.ok("owners reel --add peer-1");
     laptop.ok("get reel lap --delete");
-    ["lap/a/gone", "lap/a/stays"].into_iter().for_each(|it| write(cluster.path(it), it));
+    write(cluster.path("lap/a/noted"), "noted");
     laptop.ok("share lap --name reel");
+    ["lap/a/gone", "lap/a/stays"].into_iter().for_each(|it| write(cluster.path(it), it));
+    share_unnoted(&cluster);
     server.ok("get reel reel --delete --replace");
     grant_edit(&cluster, "agent-1", "a");
     ana.ok("get reel ana --delete");
-    fs::remove_file(cluster.path("ana/a/gone")).unwrap();
+    ["ana/a/gone", "ana/a/noted"].iter().for_each(|it| fs::remove_file(cluster.path(it)).unwrap());
     ana.ok("submit ana --delete");
     assert_says(&laptop.refused(2, "submit lap"), &["a/gone"]);
     assert_eq!(ana.ok("ls reel a"), "one\nstays\ntwo");
 
     // Its own new files and renames need no word, even back to a name that it has shared.
     fs::remove_file(cluster.path("lap/a/gone")).unwrap();
+    laptop.ok("share lap --name reel");
     write(cluster.path("lap/a/new"), "new");
     laptop.ok("submit lap");
     for (from, to) in [("lap/a/stays", "lap/a/moved"), ("lap/a/moved", "lap/a/stays")] {
@@ -141,4 +144,69 @@ fn a_submit_brings_back_no_deleted_file_that_its_folder_had_shared() {
         assert_eq!(laptop.ok("submit lap --delete"), "submitted: 1 renamed");
     }
     assert_eq!(ana.ok("ls reel a"), "new\none\nstays\ntwo");
+}
+
+/// `peer-1` is a second owner, and has fetched all into `lap`.
+fn with_a_laptop() -> Cluster {
+    let cluster = studio(1);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.device("peer-1").ok("get reel lap --delete");
+    cluster
+}
+
+/// Leaves the laptop's home as a kill just after its `share` would.
+fn share_unnoted(cluster: &Cluster) {
+    let (cache, saved) = (cluster.path("homes/peer-1/cache"), cluster.path("saved"));
+    copy_folder(&cache, &saved);
+    cluster.device("peer-1").ok("share lap --name reel");
+    for records in ["copies", "indexes"] {
+        fs::remove_dir_all(cache.join(records)).unwrap();
+        fs::rename(saved.join(records), cache.join(records)).unwrap();
+    }
+}
+
+#[test]
+fn share_knows_what_its_folder_has_submitted() {
+    let cluster = with_a_laptop();
+    let laptop = cluster.device("peer-1");
+    ["lap/a/one", "lap/new/deep/one"].into_iter().for_each(|it| write(cluster.path(it), "first"));
+    fs::remove_file(cluster.path("lap/a/two")).unwrap();
+    laptop.ok("submit lap --delete");
+    ["lap/a/one", "lap/a/two"].into_iter().for_each(|it| write(cluster.path(it), "second"));
+    fs::remove_dir_all(cluster.path("lap/new")).unwrap();
+    laptop.ok("share lap --name reel");
+    assert_eq!(["cat reel a/one", "cat reel a/two"].map(|it| laptop.ok(it)), ["second"; 2]);
+    assert!(!laptop.ok("ls reel").contains("new"));
+}
+
+#[test]
+fn submit_knows_what_its_folder_has_shared() {
+    let cluster = with_a_laptop();
+    let laptop = cluster.device("peer-1");
+    for path in ["a/one", "a/added", "b/one"] {
+        write(cluster.path("lap").join(path), "first");
+    }
+    fs::remove_file(cluster.path("lap/a/two")).unwrap();
+    laptop.ok("share lap --name reel");
+    assert_eq!(laptop.ok("submit lap"), "nothing has changed");
+    ["lap/a/one", "lap/a/two"].into_iter().for_each(|it| write(cluster.path(it), "second"));
+    write(cluster.path("lap/b/one"), "b/one");
+    fs::remove_file(cluster.path("lap/a/added")).unwrap();
+    assert_eq!(laptop.ok("submit lap --delete"), "submitted: 2 changed, 1 added, 1 deleted");
+    assert_eq!([laptop.ok("ls reel a"), laptop.ok("cat reel b/one")], ["one\ntwo", "b/one"]);
+}
+
+#[test]
+fn submit_leaves_out_no_deletion_of_what_a_killed_share_has_added() {
+    let cluster = with_a_laptop();
+    let laptop = cluster.device("peer-1");
+    write(cluster.path("lap/a/added"), "first");
+    share_unnoted(&cluster);
+    fs::remove_file(cluster.path("lap/a/added")).unwrap();
+    assert_says(&laptop.refused(2, "submit lap --delete"), &["a/added", "`share`"]);
+    laptop.ok("share lap --name reel");
+    assert_eq!(
+        [laptop.ok("submit lap"), laptop.ok("ls reel a")],
+        ["nothing has changed", "one\ntwo"]
+    );
 }

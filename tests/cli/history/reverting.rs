@@ -201,9 +201,18 @@ fn a_submit_does_not_repeat_a_deletion_that_was_shared_and_reverted() {
     admin.ok("owners reel --add agent-2");
     let _serving = owner.start("serve");
     owner.ok("get reel copy --delete");
+    let (cache, saved) = (cluster.path("homes/agent-2/cache"), cluster.path("saved"));
+    copy_folder(&cache, &saved);
     fs::remove_file(cluster.path("copy/a/one")).unwrap();
     owner.ok("share copy --name reel --wait");
     admin.ok("revert reel --to 1");
+    assert_eq!(owner.ok("submit copy --delete"), "nothing has changed");
+
+    // Nor if `share` was killed before it told the copy.
+    for records in ["copies", "indexes"] {
+        fs::remove_dir_all(cache.join(records)).unwrap();
+        fs::rename(saved.join(records), cache.join(records)).unwrap();
+    }
     owner.refused(2, "submit copy --delete");
     assert_eq!(admin.ok("cat reel a/one"), "a/one");
 }

@@ -8,7 +8,7 @@ use countdown_content::{FileEntry, Kind, Probe, ProvenRuns};
 use countdown_copies::{Folder, Mark, Remote};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::writing::DeliveryName;
+use countdown_model::writing::{DeliveryName, Fate};
 use countdown_model::{GroupId, Hash, Origin, Refusal, Scope, ShareId, SharePath};
 use countdown_publishing::{LaterWork, Record};
 use tokio::time::Instant;
@@ -133,7 +133,7 @@ impl Remote for Capability {
         Capability::later_work(self, record, overwrites).await
     }
 
-    async fn settle_delivery(&self, name: DeliveryName) -> Result<bool, Refusal> {
+    async fn settle_delivery(&self, name: DeliveryName) -> Result<Fate, Refusal> {
         crate::put::settle_delivery(self.group(), name).await
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A difference whose base is not known is never sent on a guess. The user is asked.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use countdown_content::{RECORD_FOLDER, map_on_all_cores};
 use countdown_copies::{Fetched, Item, ItemKind, Standing, Survey};
@@ -15,6 +15,8 @@ use super::plan::Change;
 use crate::unexpected;
 
 pub struct Asked {
+    /// The paths that were named.
+    pub within: Vec<SharePath>,
     /// The paths of each capability that writes.
     pub scopes: Vec<Scope>,
     /// The user has said that differences which may stem from an old copy are meant.
@@ -37,7 +39,7 @@ pub fn compare(
     copy: &Fetched,
     shared: Option<Record>,
     Survey { suspects, missing, mut missing_folders, mut unfinished }: Survey,
-    Asked { scopes, may_revert, repeated }: &Asked,
+    Asked { within, scopes, may_revert, repeated }: &Asked,
 ) -> Result<Compared, Refusal> {
     let require_allowed = |path: &Spelled| {
         let scope = scopes.iter().find(|it| it.covers(path.path())).or(scopes.first());
@@ -53,6 +55,7 @@ pub fn compare(
         Ok::<_, Refusal>((Change::of(&item)?, item))
     };
     let (mut changes, mut hashed, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
+    let mut equal = HashSet::new();
     for done in map_on_all_cores(suspects.into_iter().filter(|it| !is_on_the_way(it)), hash) {
         let (mut change, item) = done?;
         let path = item.path.path();
@@ -81,7 +84,9 @@ pub fn compare(
             }
         }
         // A file that may be the user's own stays so, until it is sent.
-        if standing != Standing::Equal {
+        if standing == Standing::Equal {
+            equal.insert(path.clone());
+        } else {
             hashed.push((item, change));
         }
     }
@@ -93,9 +98,20 @@ pub fn compare(
     require_own_work(copy, &changes, &missing, *may_revert)?;
     let shared = shared.filter(Record::has_been_shared);
     if let Some(shared) = &shared {
-        expect_what_was_shared(copy, shared, &mut changes)?;
+        let unnoted =
+            copy.never_had(shared.shared_files(&Scope::everything()).map_err(unreadable)?);
+        let is_asked = |it: &&SharePath| {
+            within.iter().any(|top| it.is_within(top))
+                && scopes.iter().any(|scope| scope.covers(it))
+        };
+        ask(
+            unnoted.iter().filter(is_asked).filter(|it| copy.lacks(it)),
+            "only `share` knows of a file that is now missing",
+            "run `share` to delete it, or `get --delete` to have it back",
+        )?;
+        expect_what_was_shared(&unnoted, &mut changes);
     }
-    // A file that was deleted and put back may be deleted again. But the copy does not know what `share` has
+    // A file that was deleted and put back may be deleted again. But the copy may not know what `share` has
     // deleted, so there the missing file may be that first deletion.
     let deletion = |path| {
         let deletion = Change::deletion(path, copy.expected_at(path, "".as_ref())?);
@@ -103,6 +119,9 @@ pub fn compare(
     };
     let deletions = Vec::from_iter(missing.iter().filter_map(deletion));
     find_renames(&mut changes, &deletions);
+    if !may_revert {
+        require_no_backup(copy, &changes, &missing, &equal)?;
+    }
     let deleted = HashSet::<_>::from_iter(missing.iter().map(SharePath::as_str));
     for change in &mut changes {
         let path = change.path.path();
@@ -133,20 +152,9 @@ fn find_renames(changes: &mut [Change], deletions: &[Change]) {
 }
 
 /// What `share` has published from the folder is not new, so it must not take a name that someone has deleted.
-fn expect_what_was_shared(
-    copy: &Fetched,
-    base: &Record,
-    changes: &mut [Change],
-) -> Result<(), Refusal> {
-    let mut new = Vec::from_iter(changes.iter_mut().filter(|it| it.replace == Replace::Nothing));
-    if new.is_empty() {
-        return Ok(());
-    }
-    let shared = base.shared_files(&Scope::everything()).map_err(|error| {
-        Refusal::LocalFault(format!("cannot read the folder's `{RECORD_FOLDER}`: {error}"))
-    })?;
-    let shared = copy.never_had(shared);
-    for change in new.iter_mut().filter(|it| shared.contains(it.path.path())) {
+fn expect_what_was_shared(shared: &BTreeSet<SharePath>, changes: &mut [Change]) {
+    let new = changes.iter_mut().filter(|it| it.replace == Replace::Nothing);
+    for change in new.filter(|it| shared.contains(it.path.path())) {
         if let Some(own) = change.action.content() {
             // No file has this hash, so it passes only as a repeat: with these very bytes and this mode.
             change.replace = Replace::Was(Base {
@@ -155,7 +163,27 @@ fn expect_what_was_shared(
             });
         }
     }
-    Ok(())
+}
+
+fn unreadable(error: std::io::Error) -> Refusal {
+    Refusal::LocalFault(format!("cannot read the folder's `{RECORD_FOLDER}`: {error}"))
+}
+
+/// Refuses the deletions that may be a backup's doing. A renamed file is no loss.
+fn require_no_backup(
+    copy: &Fetched,
+    changes: &[Change],
+    missing: &[SharePath],
+    equal: &HashSet<SharePath>,
+) -> Result<(), Refusal> {
+    let moved = HashSet::<_>::from_iter(changes.iter().filter_map(|it| it.moved_from.as_ref()));
+    let differing = HashSet::from_iter(changes.iter().map(|it| it.path.path()).chain(missing));
+    let deleted = missing.iter().filter(|it| !moved.contains(it));
+    ask(
+        copy.lost_to_a_backup(deleted, &differing, equal).into_iter(),
+        "this folder seems to have come back from a backup, which lacks others' later work",
+        "run `get --delete` to have that back, or add --delete and --allow-revert to delete it",
+    )
 }
 
 /// Refuses the differences that may be none of the user's doing.
@@ -168,7 +196,7 @@ fn require_own_work(
     let files = changes.iter().filter(|it| it.action.content().is_some()).map(|it| it.path.path());
     ask(
         files.clone().chain(missing).filter(|it| !may_revert && copy.is_unconfirmed(it)),
-        "this folder was moved or copied, or has taken another's place, so it may be out of date",
+        "this folder was moved or copied, has taken another's place, or has a forgotten `submit`, so it may be out of date",
         "move any such file away and run `get --delete`, or add --allow-revert if those are your changes",
     )?;
     let is_renamed = |it: &&Change| {
@@ -187,7 +215,7 @@ fn require_own_work(
 }
 
 /// Fails if there are any `paths`.
-fn ask<'a>(
+pub fn ask<'a>(
     paths: impl Iterator<Item = &'a SharePath>,
     why: &str,
     way_out: &str,

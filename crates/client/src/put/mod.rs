@@ -19,7 +19,7 @@ use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::writing::{self, DeliveryName, Receiving, Rights};
+use countdown_model::writing::{self, DeliveryName, Fate, Receiving, Rights};
 use countdown_model::{Backoff, CapId, Hash, Name, Outcome, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::{Connection, Group};
 use tokio::task::spawn_blocking;
@@ -186,8 +186,8 @@ impl Client {
         Ok((self.commit_parts(cap, &mut parts, options).await?, parts))
     }
 
-    /// Whether this device's delivery with that [`Put::name`] is published. If not, it never will be.
-    pub async fn settle_delivery(&self, name: DeliveryName) -> Result<bool, Refusal> {
+    /// What has become of this device's delivery with that [`Put::name`]. It cannot be published later.
+    pub async fn settle_delivery(&self, name: DeliveryName) -> Result<Fate, Refusal> {
         settle_delivery(self.group(), name).await
     }
 
@@ -426,10 +426,10 @@ impl Client {
     }
 }
 
-/// Whether this device's delivery with that `name` is published. If not, it never will be.
-pub(crate) async fn settle_delivery(group: &Group, name: DeliveryName) -> Result<bool, Refusal> {
+/// See [`Client::settle_delivery`].
+pub(crate) async fn settle_delivery(group: &Group, name: DeliveryName) -> Result<Fate, Refusal> {
     match group.command(Command::SettleDelivery(name)).await? {
-        Done::Settled { is_published } => Ok(is_published),
+        Done::Settled(fate) => Ok(fate),
         _ => Err(unexpected()),
     }
 }

@@ -6,16 +6,17 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use countdown_content::RECORD_FOLDER;
-use countdown_copies::{Candidate, Fetched, Item, ItemKind, Sending};
+use countdown_copies::{Candidate, Fetched, Item, ItemKind, Last, Sending};
 use countdown_model::delivery::{Action, Replace, Spelled, ToReceiver};
 use countdown_model::writing::DeliveryName;
 use countdown_model::{CapId, Outcome, Refusal, Scope, ShareId, SharePath, escape};
 use countdown_publishing::Record;
 use tokio::task::spawn_blocking;
 
-use super::comparing::{Asked, Compared, compare};
+use super::comparing::{Asked, Compared, ask, compare};
 use super::plan::Change;
 use super::task::{Delivered, Put, Setback, stopped};
 use super::{Part, conversation, settle_delivery};
@@ -177,7 +178,7 @@ impl Client {
             }
             None => None,
         };
-        let place = top.clone();
+        let (place, shared) = (top.clone(), base.clone());
         let begin = move || {
             let copy = candidate.of(share).ok_or_else(|| {
                 Refusal::BadInput(format!(
@@ -186,10 +187,17 @@ impl Client {
                 ))
             })?;
             let copy = Arc::new(copy);
-            Ok::<_, Refusal>((Arc::new(Sending::begin(copy.clone())?), copy))
+            Ok::<_, Refusal>((Arc::new(Sending::begin(copy.clone(), shared)?), copy))
         };
         let (sending, copy) = spawn_blocking(begin).await.map_err(stopped)??;
-        let (last, _) = sending.settle(|name| settle_delivery(self.group(), name)).await?;
+        let Last { published: last, forgotten, .. } =
+            sending.settle(|name| settle_delivery(self.group(), name)).await?;
+        ask(
+            forgotten.iter().filter(|_| !options.may_revert),
+            "the last `submit` was cut off, and the group has forgotten whether it published the changes",
+            "run `get --delete` and compare, or add --allow-revert to send your changes as they are",
+        )?;
+        let named = Vec::from_iter(within.iter().map(|it| it.path().clone()));
         let is_whole = within.iter().any(|it| it.path().is_root());
         let look = move || {
             let survey = copy.survey(&within)?;
@@ -230,6 +238,7 @@ impl Client {
         // Only a connection that has delivered can wait for the mirrors.
         let repeated = if options.waits_for_mirrors { last } else { Vec::new() };
         let asked = Asked {
+            within: named,
             scopes,
             may_revert: options.may_revert,
             repeated: repeated.into_iter().collect(),
@@ -263,7 +272,10 @@ impl Client {
         let mut parts = self.stage_parts(cap, changes, &options).await?;
         let name = |part: &mut Part| {
             let changes = part.tasks.iter().map(|it| (it.change.path.clone(), it.change.action));
-            (*part.name.insert(DeliveryName(rand::random())), changes.collect())
+            (
+                *part.name.insert(DeliveryName::new(SystemTime::now(), rand::random())),
+                changes.collect(),
+            )
         };
         let (own, named) = (sending.clone(), Vec::from_iter(parts.iter_mut().map(name)));
         if !named.is_empty() {
@@ -275,7 +287,7 @@ impl Client {
                 // A try whose answer was lost may have been published, and a later one refused for that.
                 let is_refused = matches!(refusal.outcome(), Outcome::BadInput | Outcome::Denied);
                 if is_refused
-                    && let Ok((_, true)) =
+                    && let Ok(Last { is_all: true, .. }) =
                         sending.settle(|it| settle_delivery(self.group(), it)).await
                 {
                     return match options.waits_for_mirrors {
@@ -293,14 +305,23 @@ impl Client {
         }
         // A receiver says only how many of the changes were there already.
         let has_repeats = delivered.unchanged > 0 || delivered.deleted < deleted.len() as u64;
-        let tasks = parts.iter().flat_map(|it| &it.tasks).filter(|_| has_repeats);
-        let overtaken = Vec::from_iter(tasks.map(|it| it.path().clone()));
-        let record =
-            move || copy.on_submitted(&done, &deleted).and_then(|()| copy.on_overtaken(&overtaken));
+        let tasks = parts.iter().flat_map(|it| &it.tasks);
+        let sent = Vec::from_iter(tasks.map(|it| (it.path().clone(), it.change.action)));
+        let own = sending.clone();
+        let record = move || own.on_published(&done, &deleted, sent, has_repeats);
         spawn_blocking(record).await.map_err(stopped)??;
         self.await_parts(cap, parts, &options).await?;
         sending.forget();
         Ok(delivered)
+    }
+
+    /// What this device has fetched of `share` into `folder`, if anything.
+    pub async fn copy_in(&self, folder: &Path, share: ShareId) -> Result<Option<Fetched>, Refusal> {
+        let (cache_dir, folder) = (self.home().map(|it| it.cache_dir()), folder.to_owned());
+        let find = move || Candidate::at(&cache_dir?, &folder.canonicalize().ok()?);
+        let Some(found) = spawn_blocking(find).await.map_err(stopped)? else { return Ok(None) };
+        let share = (share, self.origin(share).await?);
+        spawn_blocking(move || found.of(share)).await.map_err(stopped)
     }
 
     /// Those of the `names` that the share leaves out. Each comes with whether it is a folder. Free.

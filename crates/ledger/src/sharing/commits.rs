@@ -6,7 +6,7 @@ use countdown_catalogue::authors::Authored;
 use countdown_model::command::Done;
 use countdown_model::delivery::require_short_message;
 use countdown_model::history::{Cause, Touched};
-use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery, DeliveryName};
+use countdown_model::writing::{Commit, DELIVERIES_PER_VERSION, Delivery, DeliveryName, Fate};
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath};
 use countdown_tables::DeviceRef;
 
@@ -40,8 +40,8 @@ impl Ledger {
                 self.authors.add(share, number, authors);
             }
         }
-        for (writer, name) in names {
-            self.delivery_names.add(writer, name, true);
+        for (writer, name, fate) in names {
+            self.delivery_names.add(writer, name, fate);
         }
         Ok(done)
     }
@@ -67,26 +67,23 @@ impl Ledger {
 
     /// A delivery goes on after its writer has died, so the answer also bars one that is still on its way.
     pub(crate) fn settle_delivery(&mut self, by: DeviceRef, name: DeliveryName) -> Done {
-        let known = self.delivery_names.is_published(by, name);
-        if known.is_none() {
-            self.delivery_names.add(by, name, false);
-        }
-        Done::Settled { is_published: known == Some(true) }
+        Done::Settled(self.delivery_names.settle(by, name))
     }
 
-    /// The names of those `deliveries` that have one, each with its writer.
+    /// The names of those `deliveries` that have one, each with its writer and its fate to come.
     fn unused_names(
         &self,
         deliveries: &[Delivery],
-    ) -> Result<Vec<(DeviceRef, DeliveryName)>, Refusal> {
+    ) -> Result<Vec<(DeviceRef, DeliveryName, Fate)>, Refusal> {
         let mut names = Vec::new();
-        for (cap, name) in deliveries.iter().filter_map(|it| Some((it.cap, it.name?))) {
+        for &Delivery { cap, name, has_repeats, .. } in deliveries {
+            let Some(name) = name else { continue };
             let writer = self.caps[self.caps.slot(cap)?].holder;
-            if self.delivery_names.is_published(writer, name).is_some() {
+            if self.delivery_names.fate(writer, name).is_some() {
                 let why = "this delivery is already published, or its writer has given it up";
                 return Err(Refusal::BadInput(why.into()));
             }
-            names.push((writer, name));
+            names.push((writer, name, Fate::Published { has_repeats }));
         }
         Ok(names)
     }

@@ -3,7 +3,7 @@
 use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::{Answer, AuditFilter, Breadth, Query};
 use countdown_model::refill::Verdict::*;
-use countdown_model::writing::{CREATES, Commit, Delivery, DeliveryName, OVERWRITES, Rights};
+use countdown_model::writing::{CREATES, Commit, Delivery, DeliveryName, Fate, OVERWRITES, Rights};
 use countdown_model::{CapId, GroupId, Hash, Refusal, SharePath};
 
 use crate::world::*;
@@ -153,6 +153,7 @@ fn a_commit_names_its_authors_and_is_refused_once_one_of_them_is_revoked() {
             panic!()
         };
         let delivery = |&cap| Delivery {
+            has_repeats: false,
             cap,
             within: SharePath::root(),
             marks: Vec::new(),
@@ -213,18 +214,30 @@ fn a_named_delivery_is_published_once_and_never_after_its_writer_has_asked() {
                 within,
                 message,
                 name: Some(DeliveryName(nonce)),
+                has_repeats: nonce == 3,
             }],
         };
         world.ask("cy", Command::Commit(commit.into())).is_ok()
     };
-    let is_published = |world: &mut World, by, nonce| {
-        world.ask(by, Command::SettleDelivery(DeliveryName(nonce))).unwrap()
-            == countdown_model::command::Done::Settled { is_published: true }
+    let fate = |world: &mut World, by, nonce| match world
+        .ask(by, Command::SettleDelivery(DeliveryName(nonce)))
+        .unwrap()
+    {
+        countdown_model::command::Done::Settled(fate) => fate,
+        other => panic!("{other:?}"),
     };
+    let is_published = |world: &mut World, by, nonce| fate(world, by, nonce).is_published();
     // Another device bars nothing.
     assert!(!is_published(&mut world, "bob", 1));
     assert!(commit(&mut world, 70, 1) && !commit(&mut world, 71, 1));
     assert!(!is_published(&mut world, "ann", 2) && !commit(&mut world, 71, 2));
+    assert!(commit(&mut world, 72, 3));
     world.revoke(cap);
     assert!(is_published(&mut world, "ann", 1) && !is_published(&mut world, "ann", 2));
+    assert_eq!(fate(&mut world, "ann", 3), Fate::Published { has_repeats: true });
+
+    // Later names push those out. A name is then called unpublished only if it is greater than all that were.
+    (100..164).for_each(|nonce| assert_eq!(fate(&mut world, "ann", nonce), Fate::Unpublished));
+    let fates = [1, 3, 4].map(|nonce| fate(&mut world, "ann", nonce));
+    assert_eq!(fates, [Fate::Forgotten, Fate::Forgotten, Fate::Unpublished]);
 }

@@ -206,7 +206,7 @@ impl Uploads {
     async fn is_published(&self, upload: &Arc<Upload>) -> Result<bool, Refusal> {
         let held = upload.clone();
         match blocking(move || held.spool.last_attempt().map_err(fault)).await? {
-            Some(name) => self.client.settle_delivery(name).await,
+            Some(name) => Ok(self.client.settle_delivery(name).await?.is_published()),
             None => Ok(false),
         }
     }

@@ -94,10 +94,10 @@ impl Spool {
     }
 
     pub fn new_attempt(&self) -> io::Result<DeliveryName> {
-        let name: u64 = rand::random_range(1..=u64::MAX);
+        let name = DeliveryName::new(SystemTime::now(), rand::random_range(1..=u32::MAX));
         let file = File::options().write(true).open(self.folder.join(ATTEMPT))?;
-        file.write_all_at(&name.to_le_bytes(), 0)?;
-        file.sync_data().map(|()| DeliveryName(name))
+        file.write_all_at(&name.0.to_le_bytes(), 0)?;
+        file.sync_data().map(|()| name)
     }
 
     /// Whether every item is there with its size. A power cut may have taken some names.

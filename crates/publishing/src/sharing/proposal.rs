@@ -340,7 +340,7 @@ impl Proposal {
         })
     }
 
-    fn is_in_place(&self) -> bool {
+    pub fn is_in_place(&self) -> bool {
         self.folder.0.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.folder.1)
     }
 

@@ -1,9 +1,11 @@
 //! Notes in a folder's record what has been fetched into the folder.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
+use std::iter::successors;
 
 use countdown_content::Kind;
+use countdown_model::delivery::Action;
 use countdown_model::{Hash, Scope, SharePath};
 
 use super::{Others, Record};
@@ -94,6 +96,45 @@ impl Record {
             })?;
             self.by_group().forget_other_groups()
         }
+    }
+
+    /// Notes that `submit` has published these changes of the folder, as if they had then been fetched. It starts
+    /// no record.
+    pub fn note_submitted(&self, changes: &[(SharePath, Action)]) -> io::Result<()> {
+        if changes.is_empty() || !Store::exists(&self.dir()) {
+            return Ok(());
+        }
+        let mut states = BTreeMap::new();
+        for (path, action) in changes {
+            let state = match action {
+                Action::Write(it) => Some(State::of_file(it.hash, it.executable)),
+                Action::MakeFolder => Some(State::Folder),
+                Action::Delete => None,
+            };
+            states.entry(path.clone()).or_insert(state);
+            let above = successors(path.parent(), SharePath::parent);
+            let above = above.filter(|it| state.is_some() && !it.is_root());
+            states.extend(above.map(|it| (it, Some(State::Folder))));
+        }
+        let _turn = self.take_turn()?;
+        let paths = Scope::new(changes.iter().map(|it| it.0.clone()).collect(), Vec::new());
+        let known = Edits::from_iter(self.read(&paths.unwrap_or_else(|_| Scope::everything()))?.1);
+        let mut edits = Edits::new();
+        for (path, had) in states {
+            let before = known.get(&path).copied().unwrap_or_default();
+            // A receiver's own folder has the row already, with its version's number.
+            if before.had != had || !before.is_settled() {
+                let is_a_file = State::content(had).is_some();
+                let standing = if is_a_file { Standing::Fetched } else { Standing::Sure };
+                let seen_in = if before.is_settled() { before.seen_in } else { 0 };
+                edits.insert(path, Recorded { had, noted: None, standing, seen_in });
+            }
+        }
+        if edits.is_empty() {
+            return Ok(());
+        }
+        self.change(Others::Kept, &edits, |head| head.equals = None)?;
+        self.by_group().forget_other_groups()
     }
 
     /// For a fetch of a version that may not be the newest. A file that it takes back in time is the user's
