@@ -11,7 +11,7 @@ use crate::{GIVE_UP, Grace, Rank};
 
 /// Leaves a caller time to say "try later" within 10 s.
 pub const CALL_LIMIT: Duration = Duration::from_secs(6);
-/// A new grantor has to copy the ledger first, and a new device may have a crowd ahead of it.
+/// A new grantor has to copy the ledger first, and any command may have a crowd ahead of it.
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(120);
 /// How often a join that is past [`CALL_LIMIT`] looks whether it still has hope.
 const JOIN_REVIEW: Duration = Duration::from_millis(500);
@@ -59,10 +59,10 @@ impl<C> Calls<C> {
         self.open.values().any(|open| open.is_out)
     }
 
-    /// Whether a command would have to go with a floor of 0, which may be too old for the ledger
-    /// to tell a repeat from a new one. A device that joins has no earlier commands.
-    pub fn lacks_floor(&self, seen: Position) -> bool {
-        seen == 0 && self.open.values().any(|open| open.is_command() && !open.is_join())
+    /// Whether a command is about to take its floor. A join's does not matter, as the device has no
+    /// earlier commands.
+    pub fn needs_floor(&self) -> bool {
+        self.open.values().any(|open| open.needs_floor && open.is_members_command())
     }
 
     /// How long a follower is believed when it says that the calls wait only for the leader. It may be
@@ -87,6 +87,27 @@ impl<C> Calls<C> {
         for open in self.open.values_mut().filter(|open| open.is_join() && open.deadline <= now) {
             open.deadline = (now + JOIN_REVIEW).min(open.asked + MEMBERSHIP_LIMIT);
         }
+    }
+
+    /// The group is getting work done, so commands only wait their turn.
+    pub fn on_log_grown(&mut self, now: Instant) {
+        self.prolong_commands(now + CALL_LIMIT, MEMBERSHIP_LIMIT);
+    }
+
+    /// Commands whose dial took most of their time still get to see whether the log grows.
+    pub fn on_first_path(&mut self, now: Instant) {
+        self.prolong_commands(now + GIVE_UP, CALL_LIMIT + GIVE_UP);
+    }
+
+    fn prolong_commands(&mut self, until: Instant, most: Duration) {
+        for open in self.open.values_mut().filter(|open| open.is_members_command()) {
+            open.deadline = open.deadline.max(until.min(open.asked + most));
+        }
+    }
+
+    /// When the oldest command was asked for, other than a join.
+    pub fn oldest_command(&self) -> Option<Instant> {
+        self.open.values().find(|open| open.is_members_command()).map(|open| open.asked)
     }
 
     /// There is no crowd to sit out after all.
@@ -273,6 +294,10 @@ impl<C> Open<C> {
 
     fn is_join(&self) -> bool {
         matches!(self.call, Call::Command(_, Command::Join { .. }))
+    }
+
+    fn is_members_command(&self) -> bool {
+        matches!(self.call, Call::Command(..)) && !self.is_join()
     }
 
     fn is_command(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use countdown_model::group::Leader;
-use countdown_model::{DeviceId, MIN_SILENCE, RoundTrip};
+use countdown_model::{DeviceId, MIN_SILENCE, Position, RoundTrip};
 
 use crate::liveness::Liveness;
 
@@ -31,6 +31,9 @@ pub struct Path {
     pub owed_checks: Option<OwedChecks>,
     /// How far it has said that its nearest majority is.
     pub majority_distance: Duration,
+    /// When it was last asked how far its log has come, and its last answer.
+    pub position_asked: Option<Instant>,
+    pub position: Option<Position>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +65,8 @@ impl Path {
             is_watched: false,
             owed_checks: None,
             majority_distance: Duration::ZERO,
+            position_asked: None,
+            position: None,
         }
     }
 

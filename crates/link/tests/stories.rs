@@ -28,6 +28,7 @@ enum Step {
     Dial(u8, Rank),
     Call(u8),
     Probe(u8),
+    Position(u8),
     Ping(u8),
     Ended(Option<Refusal>),
 }
@@ -37,6 +38,7 @@ struct Device {
     now: Instant,
     /// The id of the last call that each grantor had.
     ids: [u64; 3],
+    position_id: u64,
 }
 
 impl Device {
@@ -45,7 +47,7 @@ impl Device {
         let now = Instant::now();
         let mut link = Link::new(now, Some(key(0)), true, Box::new(|| u64::MAX));
         link.set_members(&[0, 1, 2].map(|it| Endpoint { device: key(it), address: String::new() }));
-        Self { link, now, ids: [0; 3] }
+        Self { link, now, ids: [0; 3], position_id: 0 }
     }
 
     /// Its question is out at grantor 1.
@@ -79,6 +81,11 @@ impl Device {
         let result = refusal.map_or(Ok(Reply::Answer(Answer::Relays(Vec::new()))), Err);
         let id = self.ids[usize::from(grantor)];
         self.hear(grantor, FromGrantor::Reply { id, position: 1, result });
+    }
+
+    fn tell_position(&mut self, grantor: u8, position: u64) {
+        let result = Ok(Reply::Done(Done::Ok));
+        self.hear(grantor, FromGrantor::Reply { id: self.position_id, position, result });
     }
 
     /// Lets `millis` pass, waking the link only when it says. Gives each step with its time.
@@ -126,6 +133,10 @@ impl Device {
         Some(match output {
             Output::Dial(member, rank) => Step::Dial(member.device.0[0], rank),
             Output::Send(to, ToGrantor::Ping) => Step::Ping(to.0[0]),
+            Output::Send(to, ToGrantor::Call { id, call: Call::Status }) => {
+                self.position_id = id;
+                Step::Position(to.0[0])
+            }
             Output::Send(DeviceId([to, ..]), ToGrantor::Call { id, call }) => {
                 self.ids[usize::from(to)] = id;
                 if call == Call::Query(Query::Myself) { Step::Probe(to) } else { Step::Call(to) }
@@ -202,6 +213,57 @@ fn a_call_that_is_refused_as_overloaded_comes_back_ever_more_seldom() {
         }
     }
     panic!("the call never ends");
+}
+
+/// A command waits at a grantor that answers pings, and whose log grows for `growing_s`. Gives the
+/// second in which it is refused.
+fn second_of_refusal((dial_ms, growing_s): (u32, u64)) -> u64 {
+    let mut device = Device::new();
+    let start = device.now;
+    device.call(Call::Command(RequestId { floor: 0, nonce: 0 }, Command::EndRun { run: 1 }));
+    device.wait(dial_ms);
+    device.welcome(1);
+    loop {
+        let steps = device.wait(10);
+        let second = (device.now - start).as_secs();
+        for (_, step) in steps {
+            match step {
+                Step::Ping(to) => device.pong(to),
+                Step::Position(to) => device.tell_position(to, second.min(growing_s)),
+                Step::Ended(refusal) => {
+                    assert_eq!(refusal, Some(Refusal::Overloaded));
+                    return second;
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_command_waits_for_as_long_as_the_log_grows_but_not_for_ever() {
+    assert_eq!([(0, 0), (0, 30), (0, 1_000)].map(second_of_refusal), [6, 36, 120]);
+    assert_eq!([(5_900, 0), (5_900, 30)].map(second_of_refusal), [8, 36]);
+}
+
+#[test]
+fn a_command_after_an_idle_spell_leaves_only_once_the_link_has_heard_a_position() {
+    let command = || Call::Command(RequestId { floor: 0, nonce: 0 }, Command::EndRun { run: 1 });
+    let mut connected = Device::asking();
+    connected.reply(1, None);
+    connected.wait(15_000);
+    connected.call(command());
+    assert_eq!(connected.wait(0), [(0, Step::Position(1))]);
+    connected.tell_position(1, 9);
+    assert_eq!(connected.wait(0), [(0, Step::Call(1))]);
+
+    for (idle, calls_behind_hello) in [(14_000, 1), (15_000, 0)] {
+        let mut dialling = Device::new();
+        dialling.now += idle * MS;
+        dialling.call(command());
+        dialling.wait(0);
+        assert_eq!(dialling.link.on_handshake(dialling.now, key(1), 9).len(), calls_behind_hello);
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
-use crate::link::key;
+use crate::link::{NoStore, key};
 use crate::paused::Bed;
 
 const ID: RequestId = RequestId { floor: 0, nonce: 1 };
@@ -28,15 +28,20 @@ async fn a_first_question_or_command_is_answered_one_round_trip_after_the_handsh
     let bed = Bed::new().await;
     let port = bed.own_port();
     port.conditions.send_modify(|now| now.delay = ONE_WAY);
-    let group = Group::new(Arc::new(port), bed.group.roster()).led_by(Some(key(&bed, 0)));
-    for call in [Call::Query(routes(bed.cap)), Call::Command(ID, Command::Revoke { cap: bed.cap })]
-    {
+    let (port, roster, leader) = (Arc::new(port), bed.group.roster(), Some(key(&bed, 0)));
+    let time = async |group: &Group, call, round_trips: u32| {
         let asked = Instant::now();
         group.call(call).await.unwrap();
-        assert!(asked.elapsed() < 3 * ONE_WAY, "{:?}", asked.elapsed());
-        // It hangs up meanwhile.
-        sleep(Duration::from_secs(20)).await;
-    }
+        assert!(asked.elapsed() < (2 * round_trips + 1) * ONE_WAY, "{:?}", asked.elapsed());
+    };
+    let group = Group::new(port.clone(), roster.clone()).led_by(leader);
+    time(&group, Call::Query(routes(bed.cap)), 1).await;
+    let revoke = Call::Command(ID, Command::Revoke { cap: bed.cap });
+    let new_process = Group::remembering(port, roster, 1, Box::new(NoStore)).led_by(leader);
+    time(&new_process, revoke.clone(), 1).await;
+    // A link that has hung up needs a floor first.
+    sleep(Duration::from_secs(20)).await;
+    time(&group, revoke, 2).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,6 +132,23 @@ async fn commands_in_a_queue_that_moves_are_not_refused_however_long_it_is() {
         let invite =
             Command::Invite { name: name(&format!("n{number}")), secret_hash, admin: false };
         links[number % LINKS].command(invite).await.unwrap();
+    }))
+    .await;
+    assert!(began.elapsed() > Duration::from_secs(7), "the queue was too short to show it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_links_only_command_is_not_refused_behind_a_crowd_that_the_group_is_working_off() {
+    const LINKS: usize = 4_000;
+    let bed = Bed::new().await;
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(Duration::from_millis(500)));
+    let began = Instant::now();
+    join_all((0..LINKS).map(async |number| {
+        let link = Group::new(Arc::new(bed.own_port().direct()), bed.group.roster());
+        let secret_hash = Hash(blake3::hash(&number.to_le_bytes()).into());
+        let invite =
+            Command::Invite { name: name(&format!("n{number}")), secret_hash, admin: false };
+        link.led_by(Some(key(&bed, 0))).command(invite).await.unwrap();
     }))
     .await;
     assert!(began.elapsed() > Duration::from_secs(7), "the queue was too short to show it");

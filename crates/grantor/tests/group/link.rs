@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use countdown_model::command::Command;
 use countdown_model::group::{Endpoint, FromGrantor, Role, Roster};
-use countdown_model::{DeviceId, limits};
-use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, RefillLink, async_trait};
+use countdown_model::{DeviceId, GroupId, Position, limits};
+use countdown_wire::{
+    Connection, Group, GroupStore, Listener, Network, RefillEvent, RefillLink, async_trait,
+};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -278,4 +281,34 @@ async fn an_evicted_peer_stays_away_until_it_has_work() {
     assert_eq!(attached(&bed), []);
     assert!(peer.longest_of(10).await <= MAX_STALL);
     assert_eq!(attached(&bed), [key(&bed, 0)]);
+}
+
+/// With this, a link stays connected while it is idle.
+pub struct NoStore;
+
+impl GroupStore for NoStore {
+    fn keep_roster(&self, _: &Roster) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn keep_seen(&self, _: GroupId, _: Position) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_after_an_idle_spell_is_not_too_old_even_if_it_is_sent_twice() {
+    let mut bed = Bed::new().await;
+    let (port, members) = (bed.own_port(), vec![bed.grantors[1].0.endpoint()]);
+    let roster = Roster { members, ..bed.group.roster() };
+    let idle = Group::remembering(Arc::new(port.clone()), roster, 0, Box::new(NoStore));
+    assert!(is_live(&idle, bed.cap).await);
+    // The ledger forgets results that the device got over another link.
+    let busy = Group::new(Arc::new(bed.own_port().direct()), bed.group.roster());
+    let end_no_run = async |_| drop(busy.command(Command::EndRun { run: 0 }).await);
+    stream::iter(0..135_000).for_each_concurrent(256, end_no_run).await;
+    sleep(Duration::from_secs(15)).await;
+
+    strike(&mut bed, &port, 1, Fault::OutOfReach);
+    idle.command(Command::TopUp { cap: bed.cap, reads: 1 }).await.unwrap();
 }

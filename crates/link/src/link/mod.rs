@@ -19,8 +19,13 @@ use crate::liveness::CUT_OFF_AFTER;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
 use crate::{Distances, GIVE_UP, Grace, Rank};
 
+/// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
+/// Spare paths are kept as long, so that a grantor which is slow now and then causes one dial.
+const IDLE: Duration = Duration::from_secs(15);
 /// The id of the call that a [`Probe`] makes.
 const PROBE: u64 = u64::MAX;
+/// The id of the call that only asks how far the log has come.
+const POSITION: u64 = u64::MAX - 1;
 
 /// One device's link. After any event, call [`Self::tend`] and then [`Self::poll_output`].
 pub struct Link<C> {
@@ -40,6 +45,8 @@ pub struct Link<C> {
     /// Since when the current grantor has owed an answer, and has given none.
     owed_since: Option<Instant>,
     last_work: Instant,
+    /// When a grantor last said how far the log has come.
+    position_heard: Instant,
     /// A pong or a welcome has come since the link last chose its path.
     has_heard: bool,
     /// When the current path was last in doubt.
@@ -115,6 +122,7 @@ impl<C> Link<C> {
             called_early: None,
             owed_since: None,
             last_work: now,
+            position_heard: now,
             has_heard: false,
             last_doubt: None,
             turned_away: None,
@@ -158,6 +166,11 @@ impl<C> Link<C> {
     /// What is known of the grantors' distances.
     pub fn distances(&self) -> &Distances {
         &self.grantors.distances
+    }
+
+    /// The position that the link starts from was the device's latest `at` that time.
+    pub fn set_position_heard(&mut self, at: Instant) {
+        self.position_heard = at;
     }
 
     /// Starts from what an earlier link knew.
@@ -242,7 +255,8 @@ impl<C> Link<C> {
         self.end_dial_step(now, device);
         self.called_early.take_if(|earlier| *earlier == device);
         let is_first = self.called_early.is_none() && self.grantors.paths().next().is_none();
-        if !is_first || self.calls.is_empty() || self.calls.lacks_floor(seen) {
+        let lacks_floor = seen == 0 && self.calls.needs_floor() || self.awaits_floor(now);
+        if !is_first || self.calls.is_empty() || lacks_floor {
             return Vec::new();
         }
         self.called_early = Some(device);
@@ -258,10 +272,14 @@ impl<C> Link<C> {
         round_trip: Duration,
         leader: Option<Leader>,
     ) {
+        if self.current.is_none() {
+            self.calls.on_first_path(now);
+        }
         self.current.take_if(|current| *current == device);
         self.grantors.on_welcome(now, Path::new(device, now, round_trip));
         self.grantors.on_leader(device, leader);
         (self.turned_away, self.has_heard) = (None, true);
+        self.position_heard = now;
         self.outputs.extend(self.is_peer.then_some(Output::Send(device, ToGrantor::Serving)));
     }
 
@@ -317,6 +335,11 @@ impl<C> Link<C> {
 
     pub fn on_message(&mut self, now: Instant, device: DeviceId, message: FromGrantor) {
         let is_current = self.current == Some(device);
+        match &message {
+            FromGrantor::Reply { result, .. } if is_undecided(result) => {}
+            FromGrantor::Reply { .. } | FromGrantor::Notice { .. } => self.position_heard = now,
+            _ => {}
+        }
         let Some(grantor) = self.grantors.get(device) else { return };
         match message {
             FromGrantor::Closing(refusal) => {
@@ -358,6 +381,11 @@ impl<C> Link<C> {
                 self.grantors.on_leader(device, leader);
             }
             FromGrantor::Named { leader, .. } => self.grantors.on_leader(device, leader),
+            FromGrantor::Reply { id: POSITION, position, .. } => {
+                if path.position.replace(position).is_some_and(|earlier| earlier < position) {
+                    self.calls.on_log_grown(now);
+                }
+            }
             FromGrantor::Reply { id: PROBE, result, .. } if is_undecided(&result) => {
                 path.probe = Probe::Due(now + path.patience());
             }
@@ -417,6 +445,12 @@ impl<C> Link<C> {
 
     fn path(&self) -> Option<&Path> {
         self.grantors.paths().find(|path| Some(path.device) == self.current)
+    }
+
+    /// Whether a new command has to wait for a later position. Since the last, the ledger may have forgotten
+    /// results that the device got over other links. It could then not tell a second copy from a repeat.
+    fn awaits_floor(&self, now: Instant) -> bool {
+        now >= self.position_heard + IDLE && self.calls.needs_floor()
     }
 
     /// Returns how long the step took.

@@ -6,18 +6,17 @@ use countdown_model::group::{Call, ToGrantor};
 use countdown_model::query::Query;
 use countdown_model::{Position, Refusal, RoundTrip};
 
-use super::{Link, Output, PROBE};
+use super::{IDLE, Link, Output, POSITION, PROBE};
 use crate::calls::CALL_LIMIT;
 use crate::grantors::Want;
 use crate::liveness::CUT_OFF_AFTER;
 use crate::path::{HEARTBEAT, Path, Probe, WATCHERS_HEARTBEAT};
 use crate::{GIVE_UP, Rank, Step};
 
-/// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
-/// Spare paths are kept as long, so that a grantor which is slow now and then causes one dial.
-const IDLE: Duration = Duration::from_secs(15);
 /// Once a commit has been owed for this long, every grantor is asked this often for its majority.
 const DOUBTERS_HEARTBEAT: Duration = Duration::from_millis(200);
+/// Once a command has used half of its time, its grantor is asked this often how far the log has come.
+const POSITION_EVERY: Duration = Duration::from_secs(1);
 
 impl<C> Link<C> {
     /// Does whatever is due, and returns when to look again. The log is committed up to `seen`.
@@ -41,6 +40,7 @@ impl<C> Link<C> {
             self.doubts_at(),
             self.denial_stands_at,
             next_send,
+            self.ask_position(now),
             next_probe,
             next_dial,
             self.ping(now),
@@ -212,9 +212,29 @@ impl<C> Link<C> {
         }
     }
 
+    /// Asks how far the log has come: for a command's floor, and to see whether a late command has
+    /// hope. Returns when to ask again.
+    fn ask_position(&mut self, now: Instant) -> Option<Instant> {
+        let asked = self.calls.oldest_command()?;
+        let first = if self.awaits_floor(now) { now } else { asked + CALL_LIMIT / 2 };
+        let path = self.grantors.paths_mut().find(|it| Some(it.device) == self.current)?;
+        let due = path.position_asked.map_or(first, |last| first.max(last + POSITION_EVERY));
+        if now < due {
+            return Some(due);
+        }
+        path.position_asked = Some(now);
+        let question = ToGrantor::Call { id: POSITION, call: Call::Status };
+        self.outputs.push_back(Output::Send(path.device, question));
+        Some(now + POSITION_EVERY)
+    }
+
     /// Returns when more are due.
     fn send_calls(&mut self, now: Instant, seen: Position) -> Option<Instant> {
         let current = self.current?;
+        if self.awaits_floor(now) {
+            self.owed_since.get_or_insert(now);
+            return None;
+        }
         if self.calls.send_at(self.owed_since)? <= now {
             let frames = self.calls.send(now, seen, &*self.random);
             self.outputs.extend(frames.map(|frame| Output::Send(current, frame)));

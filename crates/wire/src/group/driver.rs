@@ -76,6 +76,7 @@ impl Driver {
         let random = Box::new(move || network.random());
         let mut link = Link::new(now(), leader, shared.store.is_some(), random);
         link.set_distances(shared.distances.lock().clone());
+        link.set_position_heard(shared.started.into_std());
         Self {
             link,
             memory: Memory::new(shared.clone()),

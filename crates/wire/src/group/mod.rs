@@ -239,6 +239,7 @@ impl Group {
             roster,
             leader,
             seen_at_start,
+            started: Instant::now(),
             store,
             first,
             cut_off_at,

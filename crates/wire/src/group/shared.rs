@@ -67,6 +67,8 @@ pub(super) struct Shared {
     pub(super) leader: Mutex<Option<DeviceId>>,
     pub(super) distances: Mutex<Distances>,
     pub(super) seen_at_start: Position,
+    /// When the link was made, which may be long before its first use.
+    pub(super) started: Instant,
     pub(super) store: Option<Box<dyn GroupStore>>,
     /// The link that this one was made from. It stays connected, and so hears of changes first.
     pub(super) first: Option<Arc<Shared>>,
