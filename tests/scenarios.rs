@@ -358,6 +358,22 @@ fn a_host_that_fails_its_set_up_ends_the_others_with_its_reason() {
 }
 
 #[test]
+fn every_hosts_last_line_says_why_a_step_of_the_set_up_failed() {
+    let (bench, hosts) = (Bench::new(), three_hosts());
+    let _grantors_port = std::net::TcpListener::bind((hosts[1].as_str(), 4001)).unwrap();
+    let runs = [0, 1, 2].map(|index| {
+        let mut run = bench.lab("run", &short("studio"));
+        run.args(["--size=full", "--hosts", &hosts.join(","), "--queued=1"]);
+        run.arg(format!("--index={index}")).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    for output in runs.map(|run| run.wait_with_output().unwrap()) {
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(2));
+        assert!(said.lines().last().unwrap().contains("grantor.1 did not start"), "{said}");
+    }
+}
+
+#[test]
 fn a_killed_lab_leaves_no_process_and_no_file() {
     let bench = Bench::new();
     let mut run = bench.lab("run", &short("studio")).stderr(Stdio::piped()).spawn().unwrap();

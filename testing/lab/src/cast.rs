@@ -1,5 +1,6 @@
 //! The devices of one run. Their keys follow from a seed, so any process can act as any of them.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use countdown_model::group::{Call, Endpoint, Reply, Roster};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Outcome, Refusal};
 use countdown_wire::{Connection, Group, Home, Identity, Listener, Network, Tls, async_trait};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use crate::host::process::{self, Launch};
 use crate::host::scratch::Folders;
@@ -26,6 +28,9 @@ pub const LOGS: &str = "logs";
 const PATIENCE: Duration = Duration::from_secs(600);
 /// Set-up calls under way at once.
 const AT_ONCE: usize = 256;
+
+/// How often the set-up has repeated a call after each kind of "try later".
+pub static OUTLASTED: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
 
 /// Keys, homes and command lines.
 pub struct Cast {
@@ -224,12 +229,12 @@ pub async fn issued(issuer: &Group, command: Command) -> Result<Vec<CapId>, Refu
     }
 }
 
-/// The same for the set-up. While the group leaves it undecided, it is sent again under the same id,
+/// The same for the set-up. While the answer is "try later", it is sent again under the same id,
 /// so that it takes effect once.
 pub async fn issued_patiently(issuer: &Group, command: &Command) -> Result<Vec<CapId>, Refusal> {
     let id = RequestId { floor: 0, nonce: (rand::random::<u64>() | 1) & !PROVISIONAL };
     let send = || issuer.call(Call::Command(id, command.clone()));
-    match repeat_while(Refusal::is_undecided, send).await? {
+    match patiently(send).await? {
         Reply::Done(Done::Issued(ids)) => Ok(ids),
         other => Err(Refusal::BadInput(format!("the group answered a grant with {other:?}"))),
     }
@@ -269,7 +274,11 @@ where
     let (start, mut rest) = (Instant::now(), Duration::from_millis(20));
     loop {
         match call().await {
-            Err(refusal) if passing(&refusal) && start.elapsed() < PATIENCE => {}
+            Err(refusal) if passing(&refusal) && start.elapsed() < PATIENCE => {
+                if refusal.outcome() == Outcome::Unavailable {
+                    *OUTLASTED.lock().entry(refusal.to_string()).or_default() += 1;
+                }
+            }
             result => return result,
         }
         tokio::time::sleep(rest).await;

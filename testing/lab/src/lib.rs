@@ -12,6 +12,7 @@ mod run;
 mod verdict;
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -105,6 +106,11 @@ fn execute(command: Command) -> Result<bool> {
             let outcome = runtime.block_on(run::run_part(args));
             // A thread may still be waiting for a line of input.
             runtime.shutdown_background();
+            if let Err(error) = &outcome {
+                let why = format!("{error:#}").replace('\n', " ");
+                // A parent that has ended needs no reason.
+                let _ = writeln!(std::io::stdout(), "{}{why}", process::FAILED);
+            }
             outcome?;
         }
         Command::Plain(args) => tokio::runtime::Runtime::new()?.block_on(args.serve())?,

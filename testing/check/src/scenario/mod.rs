@@ -116,6 +116,9 @@ pub struct DeviceGroup {
     /// Readers reach them only through a relay.
     #[serde(default)]
     pub behind_router: bool,
+    /// They serve from inside the lab, which can then cut them off without relaying every process's links.
+    #[serde(default)]
+    pub inside_lab: bool,
     /// On one machine, their `serve` processes share this many cores that nothing else uses.
     pub own_cores: Option<NonZeroU32>,
 }

@@ -24,6 +24,9 @@ use tokio::sync::Mutex;
 
 use super::cores::Cores;
 
+/// Begins the line with which a child gives its parent the reason for its end.
+pub const FAILED: &str = "failed: ";
+
 /// How to start a process, as often as it is needed.
 #[derive(Clone, Debug, Default)]
 pub struct Launch {
@@ -72,8 +75,8 @@ impl Launch {
 impl Process {
     /// Waits for a line of output that starts with `word`.
     pub async fn expect(&mut self, word: &str) -> Result<()> {
-        if self.output.prints(word).await {
-            return Ok(());
+        if let Some(line) = self.output.first_of(&[word, FAILED]).await {
+            return line.strip_prefix(FAILED).map_or(Ok(()), |why| bail!("{why}"));
         }
         let status = self.child.wait().await?;
         bail!("a process ended ({status}) before it printed `{word}`{}", self.last_words())
@@ -161,13 +164,17 @@ impl Drop for Process {
 impl Output {
     /// Whether a line that starts with `word` comes before the end.
     pub async fn prints(&self, word: &str) -> bool {
+        self.first_of(&[word]).await.is_some()
+    }
+
+    async fn first_of(&self, words: &[&str]) -> Option<String> {
         let mut lines = self.0.lock().await;
         while let Ok(Some(line)) = lines.next_line().await {
-            if line.starts_with(word) {
-                return true;
+            if words.iter().any(|word| line.starts_with(word)) {
+                return Some(line);
             }
         }
-        false
+        None
     }
 }
 

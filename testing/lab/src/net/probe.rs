@@ -3,13 +3,15 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
 use crate::host::clock::uptime_us;
 
 const SAMPLES: usize = 32;
+/// Once it has an answer, a machine stops sampling after this long.
+const ENOUGH: Duration = Duration::from_secs(1);
 const ANSWER_LIMIT: Duration = Duration::from_millis(200);
 /// The asker's time, echoed, and then the answerer's.
 type Packet = [[u8; 8]; 2];
@@ -51,7 +53,13 @@ pub fn ask(first_machine: SocketAddr) -> Result<Origin> {
         let error_us = heard.abs_diff(asked).div_ceil(2) + 1;
         Some(Origin { uptime_us: asked.midpoint(heard).saturating_sub(answer), error_us })
     };
-    let best = (0..SAMPLES).filter_map(|_| sample()).min_by_key(|origin| origin.error_us);
+    let (began, mut best) = (Instant::now(), None::<Origin>);
+    for _ in 0..SAMPLES {
+        best = best.into_iter().chain(sample()).min_by_key(|origin| origin.error_us);
+        if best.is_some() && began.elapsed() > ENOUGH {
+            break;
+        }
+    }
     best.with_context(|| format!("{first_machine} does not answer clock probes"))
 }
 

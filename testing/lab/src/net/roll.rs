@@ -26,7 +26,9 @@ const REMINDER: Duration = Duration::from_secs(5);
 const LINGER: Duration = Duration::from_secs(30);
 /// How long after the start a machine still waits to hear that all the others are set up.
 const GRACE_US: i64 = 3_000_000;
-const REASON_CHARS: usize = 200;
+/// A machine that falls silent for this long during the set-up is lost, and the run with it.
+const SILENCE: Duration = Duration::from_secs(30);
+const REASON_CHARS: usize = 600;
 const DATAGRAM_BYTES: usize = 4_096;
 
 /// The reads of one lab process in one second.
@@ -73,6 +75,8 @@ struct Roll {
     machines: usize,
     /// Machines that are not set up, or once the run has failed, that have not been told.
     awaited: BTreeSet<usize>,
+    /// When each machine last reported, until all are set up.
+    heard: BTreeMap<usize, Instant>,
     reminded: Instant,
     /// For each second not yet printed: when it was first heard of, from how many, and their sum.
     seconds: BTreeMap<u64, (Instant, usize, Tally)>,
@@ -106,6 +110,7 @@ impl Keeper {
             stage: if machines == 0 { Stage::Ready } else { Stage::SettingUp },
             machines,
             awaited: (0..machines).collect(),
+            heard: BTreeMap::new(),
             reminded: Instant::now(),
             seconds: BTreeMap::new(),
             printed: 0,
@@ -159,6 +164,7 @@ impl Roll {
                 None
             }
             Note::Stage { machine, stage } => {
+                self.heard.insert(machine, Instant::now());
                 if let (Stage::SettingUp, Stage::Failed(why)) = (&self.stage, &stage) {
                     self.call_off(format!("machine {machine} failed: {why}"));
                 }
@@ -195,16 +201,22 @@ impl Roll {
             let some = Vec::from_iter(self.awaited.iter().take(8));
             format!("{} of {} machines, among them {some:?},", self.awaited.len(), self.machines)
         };
+        let lost = self.heard.iter().filter(|(_, at)| at.elapsed() >= SILENCE);
+        let lost = Vec::from_iter(lost.map(|(machine, _)| *machine));
         if self.stage != Stage::SettingUp {
+            None
+        } else if let Some(first) = lost.first() {
+            self.call_off(format!("machine {first} has been silent for {} s", SILENCE.as_secs()));
+            self.awaited.retain(|machine| !lost.contains(machine));
             None
         } else if self.awaited.is_empty() {
             self.stage = Stage::Ready;
-            Some(format!("all {} machines are set up, {left:.1} s before the start", self.machines))
+            Some(format!("all {} machines are set up, with {left:.1} s to spare", self.machines))
         } else if left <= 0.0 {
-            self.call_off(format!("{} were not set up by --start", unready()));
+            self.call_off(format!("{} were not set up in time", unready()));
             None
         } else if self.reminded.elapsed() >= REMINDER {
-            let line = format!("{left:.0} s to the start: {} are not yet set up", unready());
+            let line = format!("{left:.0} s left: {} are not yet set up", unready());
             self.reminded = Instant::now();
             Some(line)
         } else {
@@ -279,11 +291,12 @@ fn report(
     own: &Mutex<Stage>,
     origin_us: i64,
 ) -> Result<(), String> {
-    let mut buffer = [0; DATAGRAM_BYTES];
-    while uptime_us() < origin_us + GRACE_US {
+    let (mut buffer, mut heard) = ([0; DATAGRAM_BYTES], None::<Instant>);
+    while uptime_us() < origin_us + GRACE_US && heard.is_none_or(|at| at.elapsed() < SILENCE) {
         let (stage, next) = (own.lock().clone(), Instant::now() + BEAT);
         let answer = socket.send(&encode(&Note::Stage { machine, stage }));
         let answer = answer.and_then(|_| socket.recv(&mut buffer)).ok();
+        heard = answer.map(|_| Instant::now()).or(heard);
         match answer.and_then(|length| postcard::from_bytes(&buffer[..length]).ok()) {
             Some(Stage::Ready) => return Ok(()),
             Some(Stage::Failed(why)) => return Err(why),
@@ -344,6 +357,13 @@ mod tests {
         let (_keeper, members) = gather(2, 1, 1);
         members[0].ready();
         assert!(members[0].outcome.wait().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_machine_that_falls_silent_ends_the_others_long_before_the_start() {
+        let (keeper, members) = gather(2, 1, 600);
+        keeper.roll.lock().heard.insert(1, Instant::now() - SILENCE);
+        assert!(members[0].called_off().await.to_string().contains("machine 1 has been silent"));
     }
 
     #[tokio::test]

@@ -28,6 +28,8 @@ const FREEZING: Duration = Duration::from_millis(5);
 const BETWEEN_PARTS: Micros = 20_000;
 /// The grantors are asked who leads and merges this long before a fault, so that all parts hear the same.
 const SCOUTING: Micros = 200_000;
+/// And this much earlier for each further host, as all dial at once.
+const SCOUTING_EACH: Micros = 5_000;
 
 /// One fault at one time.
 #[derive(Clone, Copy)]
@@ -93,11 +95,11 @@ impl Part {
         let targets = match *targets {
             Targets::Known(ref nodes) => nodes.clone(),
             Targets::BusiestGrantors { count, overlap } => {
-                self.wait_for(event, SCOUTING).await;
+                self.wait_for(event, self.scouting()).await;
                 self.busiest_grantors(count, overlap).await
             }
             Targets::Mergers { all } => {
-                self.wait_for(event, SCOUTING).await;
+                self.wait_for(event, self.scouting()).await;
                 self.mergers(blow.event, all).await
             }
         };
@@ -111,6 +113,10 @@ impl Part {
             self.probe_revoked().await;
         }
         Ok(())
+    }
+
+    fn scouting(&self) -> Micros {
+        SCOUTING + SCOUTING_EACH * (self.layout.parts.len() as Micros - 1)
     }
 
     /// The leader sends every entry to every other member, so it is the busiest.
@@ -148,7 +154,7 @@ impl Part {
     /// `None` unless the grantor says in time that it leads.
     async fn status_as_leader(&self, grantor: usize) -> Option<ReplicaStatus> {
         let status = self.admin.status_of(&self.roster.members[grantor]);
-        let status = tokio::time::timeout(Duration::from_micros(SCOUTING), status).await;
+        let status = tokio::time::timeout(Duration::from_micros(self.scouting()), status).await;
         status.ok()?.ok().filter(|it| it.role == Role::Leader)
     }
 

@@ -406,6 +406,7 @@ fn duties(plan: &Plan, hosts: usize) -> Vec<Duty> {
         match () {
             () if group.relay => Duty::Relay,
             () if device.shots.is_empty() => Duty::Holder,
+            () if group.inside_lab => Duty::Inline,
             () if crowded || group.behind_router || group.online_s.is_some() => Duty::Inline,
             () => Duty::Process,
         }

@@ -69,6 +69,12 @@ const LINGER: u64 = 10 * SECOND;
 const CHANGE_OVER: u64 = 10 * SECOND;
 /// In a queued run: time to measure the clocks once all machines are set up.
 const CLOCKS_US: i64 = 2_000_000;
+/// Added to that for each machine, since the slowest of many is slower.
+const CLOCKS_EACH_US: i64 = 10_000;
+/// In a queued run: the most steps of the set-up that wait for each other.
+const STEPS_IN_A_ROW: u32 = 3;
+/// In a queued run: once the load has begun, a machine that is this late is left behind.
+const STRAGGLING_US: i64 = 20_000_000;
 
 /// Play a scenario against the real product, check the record, and write the report
 #[derive(Debug, clap::Args)]
@@ -108,7 +114,7 @@ pub struct Args {
     /// Instead of --start: take each step as soon as all machines can. NUMBER tells queued runs apart
     #[arg(long, value_name = "NUMBER", requires = "hosts", group = "timing")]
     queued: Option<u32>,
-    /// How long the machines of a queued run wait for each other at one step
+    /// How long a queued run waits for all machines to begin, and for each step of the set-up
     #[arg(long, value_name = "SECONDS", requires = "queued", default_value_t = 120)]
     patience: u32,
     /// Send every other machine a datagram each 15 s, for networks that set paths up on demand
@@ -138,6 +144,9 @@ pub struct PartArgs {
     number: usize,
     #[arg(long, action = clap::ArgAction::Set)]
     rejoin: bool,
+    /// Seconds for each step of the set-up.
+    #[arg(long)]
+    patience: Option<u64>,
 }
 
 /// One machine's share of a run. The fields are dropped in order: processes before folders.
@@ -167,8 +176,9 @@ pub async fn run(args: &Args) -> Result<bool> {
     };
     ensure!(index < args.hosts.len().max(1), "--index must be less than the number of --hosts");
     let meeting = args.meeting(&hosts, index).await?;
-    let patience = meeting.as_ref().map(|_| uptime_us() + i64::from(args.patience) * SECOND as i64);
-    let agreed = args.start.map(uptime_at).transpose()?.or(patience);
+    let set_up_us = i64::from(args.patience) * i64::from(STEPS_IN_A_ROW) * SECOND as i64;
+    let agreed = args.start.map(uptime_at).transpose()?;
+    let agreed = agreed.or(meeting.as_ref().map(|_| uptime_us() + set_up_us));
     if let (true, Hosts::Many(hosts)) = (args.warm_paths, &hosts) {
         warming::keep_warm(hosts.clone(), index, ROLL_PORT)?;
     }
@@ -203,7 +213,7 @@ impl Args {
         }
         let patience = Duration::from_secs(self.patience.into());
         let mut meeting = Meeting::at(last, run, index, patience).await?;
-        meeting.meet().await?;
+        meeting.meet().await.context("not every machine began")?;
         Ok(Some(meeting))
     }
 }
@@ -265,7 +275,7 @@ pub async fn run_part(args: PartArgs) -> Result<()> {
         PartId { host: args.host, number: args.number },
         cast,
         args.shelf,
-        args.rejoin,
+        (args.rejoin, args.patience.map(Duration::from_secs)),
     )
     .await
 }
@@ -298,9 +308,13 @@ impl Machine<'_> {
         self.all_print("ready").await?;
         if let Some(meeting) = &mut self.meeting {
             on_ready();
-            agreed = Some(meeting.meet().await? + CLOCKS_US);
+            // The roll calls the run off if a machine fails or is late, and says why.
+            let clocks_us = CLOCKS_US + CLOCKS_EACH_US * self.args.hosts.len() as i64;
+            let limit = agreed.map_or(0, |limit| limit + STRAGGLING_US - uptime_us());
+            let met = meeting.meet_those_left(Duration::from_micros(limit.max(0) as u64)).await;
+            agreed = Some(met + clocks_us);
             answer_probes(agreed)?;
-            meeting.meet().await?;
+            meeting.meet_those_left(Duration::from_micros(clocks_us as u64 / 2)).await;
         }
         let follows = agreed.is_some() && self.index > 0;
         let measure = || follows.then(|| probe::ask(first).ok()).flatten();
@@ -369,26 +383,24 @@ impl Machine<'_> {
 
     async fn summarise(&mut self, record: &mut Record, origin: i64) -> Result<bool> {
         let end = self.plan.duration + self.plan.give_up.max(LAST_ANSWER) + LINGER;
-        let played = async {
-            self.wait_for_others(origin + end as i64).await?;
-            if self.wants_control() {
-                self.control(record, Some(origin + end as i64)).await?;
-            }
-            Ok(true)
+        let ended = self.wait_for_others(origin + end as i64).await;
+        let played = match self.wants_control() {
+            true => self.control(record, Some(ended)).await,
+            false => Ok(()),
         };
-        // The load's record is worth having, whatever became of the other machines.
-        let played = played.await;
+        // The load's record is worth having, whatever became of the control run.
         verdict::write_summary(&self.args.story, self.plan, record, &self.args.out)?;
-        played
+        played.map(|()| true)
     }
 
     /// Returns when all machines have come as far, which the schedule allows until the uptime `due`.
-    async fn wait_for_others(&mut self, due: i64) -> Result<i64> {
+    async fn wait_for_others(&mut self, due: i64) -> i64 {
         if let Some(meeting) = &mut self.meeting {
-            return meeting.meet().await;
+            let limit = (due + STRAGGLING_US - uptime_us()).max(0) as u64;
+            return meeting.meet_those_left(Duration::from_micros(limit)).await;
         }
         Clock::starting_at(due).sleep_until(0).await;
-        Ok(due)
+        due
     }
 
     /// Plays each control run. On many machines the first is changed over to at the uptime `from`.
@@ -402,7 +414,7 @@ impl Machine<'_> {
             self.tell_all(&serde_json::to_string(&run)?).await?;
             self.all_print("ready").await?;
             let ready = match from {
-                Some(from) => self.wait_for_others(from + CHANGE_OVER as i64).await?,
+                Some(from) => self.wait_for_others(from + CHANGE_OVER as i64).await,
                 None => uptime_us(),
             };
             let origin = ready + LEAD_US - start as i64;
@@ -412,7 +424,7 @@ impl Machine<'_> {
             if let Some(from) = &mut from {
                 // The other machines' reads may be open until then.
                 *from =
-                    self.wait_for_others(origin + (played.end + self.plan.give_up) as i64).await?;
+                    self.wait_for_others(origin + (played.end + self.plan.give_up) as i64).await;
             }
         }
         Ok(())
@@ -482,9 +494,12 @@ impl Machine<'_> {
         ];
         let shelf = self.args.shelf.iter().map(|shelf| ("--shelf", shelf.into()));
         let all = all.map(|cores| ("--cores", cores.to_string().into()));
+        let patience =
+            self.args.queued.map(|_| ("--patience", self.args.patience.to_string().into()));
         let options = options
             .into_iter()
             .chain(shelf)
+            .chain(patience)
             .chain(all)
             .flat_map(|(flag, value)| [flag.into(), value]);
         let arguments =

@@ -57,6 +57,8 @@ pub struct Part {
     pub id: PartId,
     pub cast: Cast,
     pub shelf: Option<PathBuf>,
+    /// The longest that a step of the set-up may take.
+    pub patience: Option<Duration>,
     pub roster: Roster,
     pub admin: Group,
     pub manifests: OnceLock<Vec<Manifest>>,
@@ -103,11 +105,11 @@ pub async fn play(
     id: PartId,
     cast: Cast,
     shelf: Option<PathBuf>,
-    rejoin: bool,
+    (rejoin, patience): (bool, Option<Duration>),
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let part: &'static Part =
-        Box::leak(Box::new(Part::new(plan, (layout, seats), id, cast, shelf, failures)?));
+    let part = Part::new(plan, (layout, seats), id, cast, (shelf, patience), failures)?;
+    let part: &'static Part = Box::leak(Box::new(part));
     let outcome = tokio::select! {
         biased;
         Some(failure) = failed.recv() => Err(failure),
@@ -211,7 +213,7 @@ impl Part {
         (layout, seats): (Layout, Seats),
         id: PartId,
         cast: Cast,
-        shelf: Option<PathBuf>,
+        (shelf, patience): (Option<PathBuf>, Option<Duration>),
         failures: mpsc::Sender<anyhow::Error>,
     ) -> Result<Self> {
         let state = |place: &super::layout::Place| NodeState {
@@ -261,6 +263,7 @@ impl Part {
             id,
             cast,
             shelf,
+            patience,
             roster,
             nodes,
             failures,

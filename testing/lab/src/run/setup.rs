@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use countdown_check::SetUp;
 use countdown_check::plan::{Action, CapIndex, DeviceIndex};
 use countdown_client::Client;
@@ -14,12 +14,13 @@ use countdown_model::{Name, Scope};
 use futures::future::try_join;
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::caps::SHARE;
 use super::layout::{Duty, listening_for};
 use super::part::Part;
 use super::stock;
-use crate::cast::{eventually, in_bulk, patiently};
+use crate::cast::{OUTLASTED, eventually, in_bulk, patiently};
 use crate::host::{scratch, strain};
 use crate::net::shaped::relay;
 
@@ -64,6 +65,8 @@ impl Part {
         };
         let joined = async {
             self.step(SetUp::AwaitShare, 1, self.find_share()).await?;
+            // Until now there may have been no group.
+            OUTLASTED.lock().clear();
             let own = self.layout.nodes_of(self.id).filter_map(|node| self.layout.device_at(node));
             let joins = Vec::from_iter(own.map(|device| self.enrol(device, &share)));
             self.step(SetUp::JoinDevices, joins.len(), in_bulk(joins)).await
@@ -77,7 +80,11 @@ impl Part {
         }
         let starts = in_bulk(peers.iter().map(|&peer| self.start_first(peer)));
         self.step(SetUp::StartPeers, peers.len(), starts).await?;
-        try_join(self.get_caps(began), self.await_mirrors(&peers)).await.map(drop)
+        try_join(self.get_caps(began), self.await_mirrors(&peers)).await?;
+        for (refusal, times) in OUTLASTED.lock().iter() {
+            eprintln!("the set-up repeated {times} calls after: {refusal}");
+        }
+        Ok(())
     }
 
     async fn get_caps(&'static self, began: Instant) -> Result<()> {
@@ -122,8 +129,17 @@ impl Part {
         work: usize,
         step: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let (outcome, step) = strain::of_step(work as u64, step).await?;
+        // These only wait for another machine's step, whose failure says more.
+        let is_own = !matches!(name, SetUp::AwaitShare | SetUp::FindCapabilities);
+        let limit = self.patience.filter(|_| is_own).unwrap_or(Duration::MAX);
+        let Ok(taken) = timeout(limit, strain::of_step(work as u64, step)).await else {
+            bail!("the step {name:?} took over {} s", limit.as_secs());
+        };
+        let (outcome, step) = taken?;
         if work > 0 {
+            if self.patience.is_some() {
+                eprintln!("{name:?}: {work} in {:.1} s", step.strain.elapsed_ms as f64 / 1e3);
+            }
             self.record.lock().strains.set_up.insert(name, step);
         }
         Ok(outcome)
