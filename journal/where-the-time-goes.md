@@ -96,3 +96,56 @@ That cost 360 core-hours, and a third of them were thrown away by our own mistak
 - We queued the second scenario behind the first without looking at the first's result. It burned 125 core-hours.
 - We then guessed the cause from the last 60 characters of the error, and blamed a wrapper that we had put around the grantors. The real message was one line higher. The repeat without the wrapper failed alike.
 - The scenarios had been played at 1.2% on one machine, which has no crowd of joins. The set-up at full size had not been played since the first run, though it fits on one machine.
+
+# Before the third run
+
+## The two refusals
+
+The set-up was played here with all 30,000 devices and a million capabilities, on 30 namespaces whose grantors had cards of few packets. Other work kept the machine's load near 90. Each row is one run, with the lab's retries. All but the third had the mend for "too old", and none the other.
+
+| Packets a second; cores of a grantor | Capabilities made after, s | Refusals |
+|---|---|---|
+| 25,000; 8 | 69 | One "overloaded" |
+| 11,000; 8 | 80 | None |
+| 15,000; 1 | 53 | None |
+| 8,000; 1 | Never | See below |
+
+**"Overloaded" was a command that only waited its turn.** Its link had two working paths. Devices take turns at a follower, and one device's connections take turns within that. The lab sends all invitations as one device, beside 180 that delegate, so some machines took 8 s to join their devices and others 66. A link gave a command 6 s, and more only while its *own* earlier commands were answered. 4,000 links with one command each, on disks of 500 ms, show it on a paused clock. That rule is as old as 0.7, which was not played beside it.
+
+| Option | Verdict |
+|---|---|
+| Wait two minutes at any grantor that claims a majority | Not built. Hung disks claim one for a while |
+| **From the third second, ask the grantor for its position each second, and wait while that rises** | Chosen. It needs no new message |
+| The same, from the first second | It added calls for each slow commit, which a test forbids |
+| The same, and any new path earns 3 s | Wrong. Beside hung disks a test of 0.6 s took two minutes, probably as new paths kept its command alive. Only the first path now earns time |
+
+A command is still refused if the log stands still from its third second to its sixth, if it reaches no grantor, or after two minutes. Questions get no further time.
+
+**"Too old" was an idle link's floor**, as guessed. The ledger remembers 32 MiB of results, which the set-up passes. If the device has had a result forgotten since its link last heard a position, a command that is sent once starts over, and one that is sent twice cannot. The third run above did not show it. A test makes it with 135,000 commands and a grantor that is out of reach.
+A link that has heard no position for 15 s now gets one before it sends a command. That costs it one round trip. A new process has its home's position, and pays nothing. We looked for a way to raise the floor afterwards, and found none: an unanswered copy may have been applied at any earlier position. So the refusal remains for a command that is sent twice while the ledger forgets a result that is under 15 s older.
+
+The lab's retries stay, since an election can still fail a command and a fleet is dear. It now prints each kind of refusal that it outlasted, so they hide nothing.
+
+## A collapse on a very slow card
+
+With 8,000 packets a second the joins ended, a stall caused an election, and the group had no majority for the 80 s that were left. Dials got no socket. The card's queue holds 2 s each way there, a dial is given up after 3, and each of 2,000 peers opens a further socket every 160 ms. We take that for the cause, but did not count the packets. The machines' cards pass twenty times as many. It is not mended.
+
+## The run with failures
+
+Why it had not ended after 260 s is unknown. Here its set-up took 86 to 100 s, and the rest 80. Two dangers were found by reading. To cut off 36 servers, the lab passed every server's link and all 30,000 joins through one thread in front of each grantor; those servers now run inside the lab. And all 424 machines had 200 ms to learn who leads, before each struck its own idea of the leader; they now have 2.3 s.
+
+With the whole set-up and 1% of the load, on 32 namespaces, it passed every check, with 0.11 and 0.12% late in the two worst phases.
+
+## What a new job sends the grantors
+
+These are the frames of the first three seconds, with 200 busy jobs and 500 light readers on 40 cold mirrors. It is one run on an overloaded machine, so only the counts mean anything.
+
+| Frames | Count |
+|---|---|
+| Pings, nearly all of them laptops' heartbeats and the lab's own gauge | 2,030 |
+| Checks | 2,109 |
+| Batches of refills | 1,098 |
+| Mirrors' questions for routes | 817 |
+| Readers' first questions, each on a new connection | 711 |
+
+Readers repeated next to nothing, and sent 11 pings in eight seconds. So the mirrors' questions are an eighth of the frames, and less of the packets, since each reader also shakes hands. Only routes that the holder hands on would remove them. A mirror must not dial where a reader tells it to, so a grantor would have to sign those, and each job would upload 8 KB to each mirror. **That was not built, and a job still asks as many questions.** It would spare the followers' processors more than their cards.
