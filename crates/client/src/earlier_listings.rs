@@ -4,6 +4,7 @@
 //! capability's paths costs it nothing.
 
 use countdown_content::{Kind, Listing};
+use countdown_host::room::within_memory;
 use countdown_model::refill::Terms;
 use countdown_model::{Hash, SharePath};
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ pub(crate) struct EarlierListings(Mutex<Weighted<SharePath, (Listed, Option<Hash
 
 impl Default for EarlierListings {
     fn default() -> Self {
-        Self(Mutex::new(Weighted::new(MAX_ENTRIES)))
+        Self(Mutex::new(Weighted::new(within_memory(MAX_ENTRIES as u64) as usize)))
     }
 }
 

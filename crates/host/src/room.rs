@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 
 use rustix::process::{Resource, getrlimit};
 
+/// A process that may have less memory gets smaller caches.
+const AMPLE_MEMORY: u64 = 2 << 30;
 /// tmpfs and ramfs.
 const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// NFS, CIFS, SMB2, Ceph, 9P, Lustre, GPFS, BeeGFS, and FUSE, which may be any of those.
@@ -60,6 +62,11 @@ pub fn memory_bytes() -> u64 {
         limit.min(machine.totalram.saturating_mul(machine.mem_unit.into()))
     });
     *BYTES
+}
+
+/// The part of a cache's bound `most` that fits this process's limit on memory.
+pub fn within_memory(most: u64) -> u64 {
+    most * memory_bytes().min(AMPLE_MEMORY) / AMPLE_MEMORY
 }
 
 /// A container may see its own group at `top`, under a name that leads nowhere.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use countdown_client::{Capability, Entry, Kind, Listed};
+use countdown_host::room::within_memory;
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
@@ -13,6 +14,8 @@ use crate::sequences::{self, Counted, Listings, Sequence, Shown, digest, frame, 
 pub const ATTRIBUTE: &str = "user.countdown.mixed";
 /// Past this many, the check tries the first version that was read and the latest.
 const MAX_VERSIONS: usize = 64;
+/// About 100 MiB. Past this many names, the check passes only if all came from one version.
+const MAX_NAMES: u64 = 1 << 20;
 
 /// The files that were opened and the links that were followed, in a mount that follows.
 ///
@@ -46,6 +49,10 @@ struct Record {
     versions: BTreeMap<Option<u64>, Capability>,
     /// A name that was delivered with two contents. Nothing more needs recording then.
     mixed: Option<SharePath>,
+    /// The sum over `listed`.
+    sequences: usize,
+    /// Names were forgotten, so only `versions` is whole.
+    has_overflowed: bool,
 }
 
 impl Delivered {
@@ -62,6 +69,7 @@ impl Delivered {
         if before.is_some_and(|(before, _)| before != content) {
             *record = Record { mixed: Some(path.clone()), ..Record::default() };
         }
+        record.trim();
     }
 
     pub fn note_sought(&self, version: &Capability, path: &SharePath, is_there: bool) {
@@ -72,6 +80,7 @@ impl Delivered {
             record.add(version);
             let absence = Absence { version: version.version(), is_over: false };
             record.absent.insert(path.clone(), absence);
+            record.trim();
         }
     }
 
@@ -81,9 +90,12 @@ impl Delivered {
         if !shown.is_empty() && record.mixed.is_none() {
             record.add(version);
             let listed = record.listed.entry(folder.clone()).or_default();
-            shown
-                .into_iter()
-                .for_each(|(sequence, it)| listed.entry(sequence).or_default().add(it));
+            let known = listed.len();
+            for (sequence, it) in shown {
+                listed.entry(sequence).or_default().add(it);
+            }
+            record.sequences += listed.len() - known;
+            record.trim();
         }
     }
 
@@ -91,6 +103,11 @@ impl Delivered {
     /// another, so a change to a file that nobody read does no harm.
     pub async fn check(&self) -> Result<(), Refusal> {
         let record = self.0.lock().clone();
+        if record.has_overflowed && record.versions.len() > 1 {
+            let why = "the mount has read in several versions, and too many names to tell whether \
+                       they were mixed; run the job again on `mount --pin`";
+            return Err(Refusal::Mixed(why.into()));
+        }
         for listed_in in record.versions_of_listing() {
             Self::check_one(record.clone().used(listed_in)).await?;
         }
@@ -137,6 +154,15 @@ impl Record {
             second.map(|number| self.versions.remove(&number));
         }
         self.versions.insert(version.version(), version.clone());
+    }
+
+    /// A mount may follow its share for months, and names that have left it would pile up.
+    fn trim(&mut self) {
+        let count = self.names.len() + self.ways.len() + self.absent.len() + self.sequences;
+        if count as u64 > within_memory(MAX_NAMES) {
+            let versions = std::mem::take(&mut self.versions);
+            *self = Self { versions, has_overflowed: true, ..Self::default() };
+        }
     }
 
     /// The versions in which the job may have listed. Any one will do if that is not in doubt.

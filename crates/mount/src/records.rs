@@ -87,6 +87,11 @@ impl Records {
 
     pub fn insert(&mut self, key: u64, record: Record) {
         self.by_key.insert(key, record);
+        // A name that keeps changing adds no key, but a date each time. A file whose date is
+        // forgotten only counts as changed when it gets another name.
+        if self.dates.len() >= MAX_RECORDS {
+            self.dates.clear();
+        }
         self.dates.insert(record.identity(), record.date);
     }
 

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::{Mount, errno};
-use crate::common::{BINARY, Cluster, MIB, Process, eventually, noise, skip};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, skip};
 use crate::living::grant_following;
 use crate::one_version::{await_name, mirrored, publish};
 use crate::true_copies::shell;
@@ -51,6 +51,44 @@ fn the_check_passes_a_job_that_fits_a_version_between_its_first_and_last() {
         mount.read(read).unwrap();
     }
     cluster.agent(1).ok("unmount mnt --check");
+}
+
+#[test]
+fn a_mount_forgets_the_names_that_outgrow_its_memory_and_the_check_then_needs_one_version() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("root");
+    }
+    let names = Vec::from_iter((0..150).map(|number| format!("shot/f.{number}")));
+    let cluster = mirrored(&Vec::from_iter(names.iter().map(|name| (&**name, 9))));
+    // A limit that only the mount's own namespace shows, and that has room for 128 names.
+    let small = r#"mount -t tmpfs none /sys/fs/cgroup; cd /sys/fs/cgroup; mkdir memory
+        echo 262144 | tee memory.max > memory/memory.limit_in_bytes; cd "$OLDPWD"; exec "$@""#;
+    for (is_small, is_changed, code) in [(false, true, 0), (true, false, 0), (true, true, 7)] {
+        let cap = grant_following(&cluster, "--reads 1000");
+        let mut unshare = cluster.command("unshare");
+        unshare.args(["--mount", "sh", "-ec", if is_small { small } else { r#"exec "$@""# }, "sh"]);
+        unshare.args([BINARY, "--home", "homes/agent-1", "mount", &cap, "mnt", "--foreground"]);
+        let mount = Process::spawn(unshare.arg("--cache-mib=8"));
+        let inside = |script: &str| {
+            let mut nsenter = cluster.command("nsenter");
+            nsenter.args([&format!("--target={}", mount.pid()), "--mount", "--wd"]);
+            Ran::of(nsenter.args(["sh", "-ec", script, BINARY]), "")
+        };
+        let await_read = |path: &str| {
+            eventually(path, || (inside(&format!("cat mnt/{path}")).code == 0).then_some(()))
+        };
+        await_read(&names[0]);
+        assert_eq!(inside("cat mnt/shot/*").stdout.len(), 9 * names.len());
+        if is_changed {
+            publish(&cluster, &format!("echo new > {cap}"));
+            await_read(&cap);
+        }
+        let ran = inside(r#""$0" --home homes/agent-1 unmount mnt --check"#);
+        assert!(
+            ran.code == code && ran.stderr.contains("too many names") == (code == 7),
+            "{ran:?}"
+        );
+    }
 }
 
 #[test]

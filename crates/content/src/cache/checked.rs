@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_host::room::memory_bytes;
+use countdown_host::room::within_memory;
 use countdown_model::{Hash, ShareId, SharePath};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -19,8 +19,6 @@ const ENTRIES: u64 = 256 << 10;
 /// The proofs of about 30,000 entries. Any other is read and checked again when a holder asks for it.
 const PROOF_BYTES: u64 = 32 << 20;
 const USUAL_PROOF_BYTES: u64 = 1 << 10;
-/// A process that may have less memory gets less of each.
-const AMPLE_MEMORY: u64 = 2 << 30;
 
 /// A path in a version.
 pub type Name = (ShareId, Hash, SharePath);
@@ -38,11 +36,6 @@ impl Weighter<Name, Bytes> for ByBytes {
     fn weight(&self, (.., path): &Name, proof: &Bytes) -> u64 {
         (size_of::<(Name, Bytes)>() + path.as_str().len() + proof.len()) as u64
     }
-}
-
-/// The part of `most` that fits this process's limit on memory.
-pub fn within_memory(most: u64) -> u64 {
-    most * memory_bytes().min(AMPLE_MEMORY) / AMPLE_MEMORY
 }
 
 impl Checked {

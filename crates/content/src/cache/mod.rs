@@ -16,7 +16,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
-use checked::{Checked, Name, within_memory};
+use checked::{Checked, Name};
+use countdown_host::room::within_memory;
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
 use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
