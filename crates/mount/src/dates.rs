@@ -9,11 +9,11 @@
 //!
 //! rsync compares only sizes and whole seconds. So other bytes never show both of a file that was opened.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::{Scope, SharePath};
+use foldhash::HashMap;
 
 use crate::records::{Record, Records};
 
@@ -43,6 +43,16 @@ pub struct Dates {
     pub has_news: bool,
 }
 
+/// The keys of a folder's listings: under one scope, and under [`EVERY_SCOPE`].
+type Listings = [u64; 2];
+
+/// Those of one name's records. Hashing them is most of the work of dating it.
+struct Keys {
+    name: u64,
+    /// Of the folder above it, if there is one.
+    listings: Option<Listings>,
+}
+
 impl Dates {
     /// When this device last opened a file, listed a folder or followed a link of the share.
     /// If that cannot be read, it is the time of the latest record.
@@ -56,12 +66,23 @@ impl Dates {
 
     /// The date of `path`, which is `kind` in the version of `stamp`.
     pub fn date(&mut self, path: &SharePath, kind: &Kind, stamp: Stamp, now: Modified) -> Modified {
+        let keys = Keys { name: name_key(path), listings: listings_above(path, stamp.scope) };
+        self.date_by(keys, path, kind, stamp, now)
+    }
+
+    fn date_by(
+        &mut self,
+        Keys { name, listings }: Keys,
+        path: &SharePath,
+        kind: &Kind,
+        stamp: Stamp,
+        now: Modified,
+    ) -> Modified {
         let is_current = self.is_current(stamp);
         self.records.is_incomplete = false;
-        let before = self.records.get(name_key(path));
-        let has_left =
-            before.is_some_and(|it| it.content != ABSENT && self.has_left(path, it, stamp.scope));
-        let before = before.or_else(|| self.was_absent(path, stamp.scope).then(Record::default));
+        let before = self.records.get(name);
+        let has_left = before.is_some_and(|it| it.content != ABSENT && self.has_left(it, listings));
+        let before = before.or_else(|| self.was_absent(listings).then(Record::default));
         if is_current && kind.is_folder() && before.is_some_and(|it| it.content == ABSENT) {
             self.close(path, EVERY_SCOPE, now);
         }
@@ -108,7 +129,7 @@ impl Dates {
             record.date = (record.date.div_euclid(SECOND) + 1).saturating_mul(SECOND);
         }
         if is_current && before != Some(record) {
-            self.record_anew(name_key(path), record, now);
+            self.record_anew(name, record, now);
         }
         Modified(record.date)
     }
@@ -121,14 +142,18 @@ impl Dates {
         stamp: Stamp,
         now: Modified,
     ) -> Vec<Modified> {
-        let dates = names.iter().map(|(path, kind)| self.date(path, kind, stamp, now)).collect();
-        let (key, keys) = (folder_key(folder, stamp.scope), names.iter().map(|it| name_key(&it.0)));
+        let listings @ [key, _] = listing_keys(folder, stamp.scope);
+        let keys = Vec::from_iter(names.iter().map(|it| name_key(&it.0)));
+        let date = |((path, kind), &name): (&(SharePath, Kind), _)| {
+            self.date_by(Keys { name, listings: Some(listings) }, path, kind, stamp, now)
+        };
+        let dates = names.iter().zip(&keys).map(date).collect();
         // Odd, since 0 stands for a listing whose names were not recorded with it.
-        let content = keys.clone().fold(0, u64::wrapping_add) | 1;
+        let content = keys.iter().copied().fold(0, u64::wrapping_add) | 1;
         if self.is_current(stamp) && self.records.get(key).is_none_or(|it| it.content != content) {
             // Any record that is now older than the folder's is that of a name which has left.
             self.record_anew(key, Record { content, ..Record::default() }, now);
-            keys.for_each(|key| self.renew(key, now));
+            keys.into_iter().for_each(|key| self.renew(key, now));
         }
         dates
     }
@@ -139,7 +164,9 @@ impl Dates {
             return;
         }
         match self.records.get(name_key(path)).map(|it| it.content) {
-            None if !self.was_absent(path, stamp.scope) => self.take_for_new(path, now),
+            None if !self.was_absent(listings_above(path, stamp.scope)) => {
+                self.take_for_new(path, now)
+            }
             None | Some(ABSENT | LEFT) => {}
             Some(_) => {
                 self.record_anew(name_key(path), Record { content: LEFT, ..Record::default() }, now)
@@ -207,16 +234,14 @@ impl Dates {
         self.number == stamp.number
     }
 
-    /// Whether `path` would have a record if it had existed.
-    fn was_absent(&mut self, path: &SharePath, scope: u64) -> bool {
-        let mut is_closed = |folder, scope| self.records.get(folder_key(folder, scope)).is_some();
-        path.parent().iter().any(|it| is_closed(it, scope) || is_closed(it, EVERY_SCOPE))
+    /// Whether a name in the folder with these `listings` would have a record if it had existed.
+    fn was_absent(&mut self, listings: Option<Listings>) -> bool {
+        listings.into_iter().flatten().any(|key| self.records.get(key).is_some())
     }
 
-    /// Whether `path` was found missing after it had this `record`.
-    fn has_left(&mut self, path: &SharePath, record: Record, scope: u64) -> bool {
-        let listing = |scope| self.records.get(folder_key(&path.parent()?, scope));
-        let mut listings = [scope, EVERY_SCOPE].into_iter().filter_map(listing);
+    /// Whether such a name was found missing after it had this `record`.
+    fn has_left(&mut self, record: Record, listings: Option<Listings>) -> bool {
+        let mut listings = listings.into_iter().flatten().filter_map(|key| self.records.get(key));
         record.content == LEFT || listings.any(|it| it.content != 0 && it.used > record.used)
     }
 
@@ -307,6 +332,14 @@ fn look_key(path: &SharePath) -> u64 {
 
 fn look_into_key(folder: &SharePath) -> u64 {
     digest(&[b"into", folder.as_str().as_bytes()])
+}
+
+fn listings_above(path: &SharePath, scope: u64) -> Option<Listings> {
+    path.parent().map(|folder| listing_keys(&folder, scope))
+}
+
+fn listing_keys(folder: &SharePath, scope: u64) -> Listings {
+    [scope, EVERY_SCOPE].map(|scope| folder_key(folder, scope))
 }
 
 fn folder_key(folder: &SharePath, scope: u64) -> u64 {

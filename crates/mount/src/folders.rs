@@ -4,12 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_client::{Entry, Kind, Listed, Modified};
+use countdown_client::{Entry, Kind, Listed};
 use countdown_model::{Refusal, SharePath};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
 use crate::cached_names::ttl;
+use crate::dates::Stamp;
 use crate::inodes::Seen;
 use crate::state::State;
 use crate::views::View;
@@ -30,8 +31,8 @@ struct OpenFolder {
     listing: Option<Listing>,
 }
 
-/// A folder's entries, and their dates.
-type Listing = (Arc<[Entry]>, Arc<[Modified]>);
+/// A folder's entries, and how each is shown.
+type Listing = (Arc<[Entry]>, Arc<[Seen]>);
 
 /// One entry of a folder, on its way to the kernel.
 pub struct Row<'a> {
@@ -90,33 +91,31 @@ impl Folders {
         self.state.check().await?;
         let folder = self.state.seen(inode)?.path;
         let open = self.open.lock().get(&handle).cloned().ok_or(Errno::EBADF)?;
-        let (view, (entries, dates)) = match open.listing.filter(|_| from > 0) {
+        let (view, (entries, shown)) = match open.listing.filter(|_| from > 0) {
             Some(listing) => (open.view, listing),
             None => self.begin_listing(handle, &folder, open.view).await?,
         };
         let (newest, mut inodes) = (self.state.views.newest(), self.state.inodes.lock());
         for position in from as usize..DOTS.len() + entries.len() {
             let index = position.checked_sub(DOTS.len());
-            let (name, path, kind) = match index.map(|index| &entries[index]) {
-                Some(entry) => {
-                    let path =
-                        folder.join(&entry.name).map_err(|refusal| self.state.refuse(refusal))?;
-                    (entry.spelled(), path, entry.kind.clone())
-                }
-                None if position == 0 => (DOTS[0], folder.clone(), Kind::Folder(None)),
-                None => (DOTS[1], folder.parent().unwrap_or_default(), Kind::Folder(None)),
+            let dot = |path| {
+                let Stamp { date, number, .. } = view.stamp;
+                Seen { path, kind: Kind::Folder(None), date, number }
             };
-            let date = index.map_or(view.stamp.date, |index| dates[index]);
-            let seen = Seen { path, kind, date, number: view.stamp.number };
-            let attributes = inodes.attributes(&seen);
-            let may_keep = self.state.may_keep_name(&seen, &view);
+            let (name, seen) = match index {
+                Some(index) => (entries[index].spelled(), &shown[index]),
+                None if position == 0 => (DOTS[0], &dot(folder.clone())),
+                None => (DOTS[1], &dot(folder.parent().unwrap_or_default())),
+            };
+            let attributes = inodes.attributes(seen);
+            let may_keep = self.state.may_keep_name(seen, &view);
             let name_ttl = if may_keep { ttl(&view, &newest) } else { Duration::ZERO };
             let ttl = self.state.attributes_ttl(&seen.path, &view, &newest);
             match add(Row { name, attributes, ttl, name_ttl, next: position as u64 + 1 }) {
                 Added::No => break,
                 Added::Inode if index.is_some() => {
                     self.state.cached_names.give(inode, name, &view, &newest);
-                    inodes.refer(attributes.ino, &seen, may_keep);
+                    inodes.refer(attributes.ino, seen, may_keep);
                 }
                 Added::Inode | Added::Name => {}
             }
@@ -158,7 +157,9 @@ impl Folders {
             self.state.delivered.note_listed(view.blocks.capability(), path, &entries);
         }
         self.state.history.on_use(|dates, now| dates.on_looked_into(path, now));
-        let listing = (entries, dates.into());
+        let number = view.stamp.number;
+        let seen = |((path, kind), date)| Seen { path, kind, date, number };
+        let listing = (entries, names.into_iter().zip(dates).map(seen).collect());
         let open = OpenFolder { view: view.clone(), listing: Some(listing.clone()) };
         self.open.lock().insert(handle, open);
         Ok((view, listing))

@@ -1,11 +1,11 @@
 //! The files and folders that the kernel knows, by number, and their attributes.
 
-use std::collections::HashMap;
 use std::mem::discriminant;
 use std::time::SystemTime;
 
 use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::SharePath;
+use foldhash::HashMap;
 use fuser::{FileAttr, FileType, INodeNo};
 use rustix::process::{getgid, getuid};
 

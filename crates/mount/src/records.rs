@@ -1,7 +1,7 @@
 //! The records of [`crate::dates`]. Those of earlier mounts are taken in only as they are needed, so
 //! that a mount's start does not depend on how many there are. Pure: the caller gives the archive.
 
-use std::collections::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet};
 
 /// Keys are hashes. An archive is read in this many even slices of them.
 pub const SLICES: usize = 1 << 12;

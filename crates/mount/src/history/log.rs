@@ -1,12 +1,13 @@
 //! One mount's latest records, in a file that it keeps locked.
 
-use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use foldhash::HashMap;
 
 use crate::records::Record;
 
@@ -70,7 +71,7 @@ impl Log {
         let mut path = new.path().as_os_str().to_owned();
         path.push(mark.suffix());
         let file = new.persist(&path)?;
-        Ok(Self { file, path: path.into(), mark, latest: HashMap::new(), len: 0 })
+        Ok(Self { file, path: path.into(), mark, latest: HashMap::default(), len: 0 })
     }
 
     /// Every call moves some time of use. Those are changed in place, so that only news fills the log.
