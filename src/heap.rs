@@ -12,9 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use libmimalloc_sys::{mi_any_heap_contains, mi_free, mi_malloc_aligned, mi_zalloc_aligned};
 
 /// A file's bytes come in larger allocations, which a cache keeps for long.
-static SMALL_BYTES: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(8 << 10);
+const SMALL_BYTES: usize = 8 << 10;
 
-static RECORDS: AtomicBool = AtomicBool::new(false);
 static IS_SPLIT: AtomicBool = AtomicBool::new(false);
 
 #[global_allocator]
@@ -25,13 +24,11 @@ struct Heap;
 /// Has mimalloc make the small allocations from now on. Call it before any thread is started.
 /// Servers do without it, as it takes some MiB more.
 pub fn split() {
-    SMALL_BYTES.fetch_max(countdown_host::switch!("T_SMALL") << 10, Relaxed);
-    RECORDS.store(countdown_host::switch!("T_RECORDS") > 0, Relaxed);
     IS_SPLIT.store(true, Relaxed);
 }
 
 fn is_small(bytes: usize) -> bool {
-    (bytes < SMALL_BYTES.load(Relaxed) || RECORDS.load(Relaxed) && (12 << 10..=16 << 10).contains(&bytes)) && IS_SPLIT.load(Relaxed)
+    bytes < SMALL_BYTES && IS_SPLIT.load(Relaxed)
 }
 
 // SAFETY: each allocation is made by one of two sound allocators, and goes back to the same. The
@@ -59,7 +56,7 @@ unsafe impl GlobalAlloc for Heap {
     }
 
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if !is_small(layout.size()) && !is_small(size) {
+        if !is_small(layout.size().min(size)) {
             return unsafe { System.realloc(old, layout, size) };
         }
         unsafe {

@@ -23,9 +23,6 @@ pub fn runtime(is_one_reader: bool) -> Result<Runtime> {
     if is_one_reader && has_many_cores && std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
         builder.worker_threads(READERS_WORKERS);
     }
-    if countdown_host::switch!("T_HANDOFF") > 0 { builder.enable_eager_driver_handoff(); }
-    if countdown_host::switch!("T_NOLIFO") > 0 { builder.disable_lifo_slot(); }
-    if countdown_host::switch!("T_EVENT") > 0 { builder.event_interval(countdown_host::switch!("T_EVENT") as u32).global_queue_interval(countdown_host::switch!("T_EVENT") as u32); }
     if let Some(runtime) = builder.enable_all().build().ok().filter(|_| can_start(SPARE_THREADS)) {
         return Ok(runtime);
     }

@@ -28,13 +28,3 @@ pub use patience::{Need, Patience};
 pub use runtime_file::RuntimeFile;
 pub use thread::{BULK_BYTES, OwnThread, give_way};
 pub use turn::Turn;
-
-/// A trial's switch: the number in an environment variable.
-#[macro_export]
-macro_rules! switch {
-    ($name:literal) => {{
-        static IT: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
-        *IT
-    }};
-}

@@ -45,27 +45,9 @@ impl Filesystem {
     {
         let _runtime = self.runtime.enter();
         let mut call = Box::pin(call(self.state.clone(), self.callers.of(request)));
-        if countdown_host::switch!("T_LAZY") > 0 {
-            let later = Arc::new(Later(parking_lot::Mutex::new((false, None)), self.runtime.clone()));
-            let waker = std::task::Waker::from(later.clone());
-            if call.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending() {
-                let mut state = later.0.lock();
-                if state.0 { self.runtime.spawn(call); } else { state.1 = Some(call); }
-            }
-            return;
-        }
         if call.as_mut().now_or_never().is_none() {
             self.runtime.spawn(call);
         }
-    }
-}
-
-struct Later(parking_lot::Mutex<(bool, Option<futures::future::BoxFuture<'static, ()>>)>, Handle);
-
-impl std::task::Wake for Later {
-    fn wake(self: Arc<Self>) {
-        let (_, call) = std::mem::replace(&mut *self.0.lock(), (true, None));
-        if let Some(call) = call { self.1.spawn(call); }
     }
 }
 
@@ -77,7 +59,6 @@ impl fuser::Filesystem for Filesystem {
         // A kernel that lacks any of these is only slower.
         config.add_capabilities(wanted & config.capabilities()).ok();
         config.set_max_background(MAX_BACKGROUND_READS).ok();
-        if countdown_host::switch!("T_RA") > 0 { config.set_max_readahead(countdown_host::switch!("T_RA") as u32 * 1024).unwrap(); }
         // No limit is put on a call's time. The kernel would end the whole mount for one slow read,
         // and the client already ends every call that makes no progress.
         Ok(())
@@ -166,7 +147,6 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        if countdown_host::switch!("T_DIRECT") > 0 { return reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO); }
         if !self.state.views.newest().follows {
             // The kernel takes this for success, and never asks again. See `pinned.rs`.
             return reply.error(Errno::ENOSYS);

@@ -56,7 +56,7 @@ impl Mirror {
         let is_on_demand = |mirror: &Self, share, path: &_| {
             mirror.appointments.duty(share, path) == Some(Duty::OnDemand)
         };
-        if !terms.for_mirror && countdown_host::switch!("T_NOAHEAD") == 0
+        if !terms.for_mirror
             && let Some(guess) = reader.guess(operation)
             && let Some(subject) = self.subject(cap, terms, operation)
             && is_on_demand(self, terms.share, &subject.path)

@@ -78,7 +78,7 @@ impl MissedRead {
             sleep(LOOK_INTERVAL).await;
         }
         let fetch = async {
-            match (need.is_last_try || countdown_host::switch!("T_PAST") > 0) && matches!(operation, Operation::Read { .. }) {
+            match need.is_last_try && matches!(operation, Operation::Read { .. }) {
                 true => fetches.past_the_cache(subject, operation, &reader).await,
                 false => fetches.for_read(subject, operation, &reader).await,
             }

@@ -73,8 +73,6 @@ pub enum Purpose {
     Main,
     /// A further connection, for long reads.
     Extra,
-    /// A further one for short reads.
-    Beside,
     /// It lives on only for the replies that it is owed.
     Retired,
 }

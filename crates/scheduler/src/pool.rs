@@ -216,18 +216,7 @@ impl<R> Pool<R> {
     ) -> Option<ConnectionId> {
         let (main, connection) = self.main(id)?;
         if !is_long {
-            static N: std::sync::LazyLock<(usize, usize)> = std::sync::LazyLock::new(|| {
-                let v = |n, d| std::env::var(n).map_or(d, |it| it.parse().unwrap());
-                (v("T_STRIPE", 1), v("T_QUEUE", 2))
-            });
-            let all = self.connections[id.0].iter().filter(|it| matches!(it.purpose, Purpose::Main | Purpose::Beside));
-            let load = |it: &Connection<R>| it.requests.iter().map(|it| u64::from(it.bytes) + 32768).sum::<u64>();
-            let least = all.clone().filter(|it| it.is_up()).min_by_key(|it| (load(it), it.number));
-            let Some((queue, number)) = least.map(|it| (it.requests.len(), it.number)) else { return Some(main) };
-            if queue >= N.1 && all.count() < N.0 {
-                self.dial(id, Purpose::Beside, now);
-            }
-            return Some(ConnectionId { number, ..main });
+            return Some(main);
         }
         // A stream keeps the connection that it has warmed up, unless short reads go on beside it.
         let streamed_at = connection.requests.iter().rfind(|it| it.is_long).map(|it| it.since);

@@ -38,11 +38,6 @@ type Answer = (Settled<Arc<Call>>, Result<Bytes, (Refusal, Bytes)>, bool, Waits)
 pub fn spawn(runtime: &Handle, driver: Arc<Driver>, id: ConnectionId, signal: Arc<Notify>) {
     let (peer, connected_at) = (driver.endpoint(id.peer), Instant::now());
     let task = Task { peer, driver, id, connected_at, is_error: true };
-    if countdown_host::switch!("T_OWN") > 0 {
-        static OWN: std::sync::LazyLock<tokio::runtime::Runtime> = std::sync::LazyLock::new(|| tokio::runtime::Builder::new_multi_thread().worker_threads(countdown_host::switch!("T_OWN")).enable_all().build().unwrap());
-        OWN.spawn(task.run(signal));
-        return;
-    }
     runtime.spawn(task.run(signal));
 }
 

@@ -89,7 +89,6 @@ pub(super) struct Run {
     evidence: u64,
     /// Where the latest piece ended, and where the furthest call or request does.
     end: u64,
-    touched: u64,
     wanted_end: u64,
     /// See [`parts::is_stream`]. A run from a file's first block needs only to pass its header.
     pub is_stream: bool,
@@ -240,13 +239,10 @@ impl Run {
     fn touch(&mut self, range: &Range<u64>, id: u64) -> bool {
         let (index, next) = (range.start / BLOCK_BYTES, self.first + self.length);
         let is_near = range.start.abs_diff(self.end) <= LONG_BYTES;
-        let most = countdown_host::switch!("T_FRESH") as u64;
-        let is_fresh = most == 0 || id - std::mem::replace(&mut self.touched, id) <= most;
-        let is_near = is_near && (is_fresh || countdown_host::switch!("T_EXACT") == 0 || range.start == self.end);
-        let goes_on = (is_near || is_fresh && (self.is_stream || self.first == 0))
+        let goes_on = (is_near || self.is_stream || self.first == 0)
             && (self.first.max(next.saturating_sub(2))..=next).contains(&index);
         if self.id == 0 || !goes_on {
-            *self = Self { id, touched: id, first: index, length: 1, end: range.end, ..Self::default() };
+            *self = Self { id, first: index, length: 1, end: range.end, ..Self::default() };
             return true;
         }
         self.end = range.end;

@@ -99,7 +99,6 @@ impl PieceCache {
     /// free without it. What an earlier run left there is found in the background. Without a working
     /// disk it holds a little in memory.
     pub fn open(folder: PathBuf, max_bytes: Option<u64>) -> std::io::Result<Self> {
-        if countdown_host::switch!("T_NODISK") > 0 { return Ok(Self::in_memory(4 << 30)); }
         let mut cache = Self::in_memory(within_memory(MAX_UNWRITTEN));
         let max_bytes =
             max_bytes.map_or_else(|| segments::room_for(&folder).map(|it| it / 4), Ok)?;

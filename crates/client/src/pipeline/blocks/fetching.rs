@@ -116,7 +116,7 @@ impl BlockReader {
         let held = store.blocks.get(&key);
         let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
         if !matches!(held, Some(Held::Whole(_))) {
-            Arc::make_mut(&mut parts).add(start, &bytes, !(is_read_now && (store.is_mount() || countdown_host::switch!("T_NOKEEP") > 0)));
+            Arc::make_mut(&mut parts).add(start, &bytes, !(is_read_now && store.is_mount()));
             store.keep(key, Held::Parts(parts));
         }
         Ok((entry, start, bytes))
