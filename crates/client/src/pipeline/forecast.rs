@@ -26,6 +26,8 @@ const RUN_BEFORE_READ_AHEAD: u64 = 3;
 const TRAIL_GROWTH: u64 = 4;
 /// How many files of a folder may be begun and left, before none is expected to be read whole.
 const MAX_TRUST: u8 = 4;
+/// A run has broken off once others have entered this many blocks since its last read.
+const STEPS_OF_A_BREAK: u64 = 64;
 /// The most readers, folders and sequences that are followed.
 const MAX_FOLLOWED: usize = 1_024;
 
@@ -81,6 +83,8 @@ pub(super) struct Limits {
 pub(super) struct Run {
     /// 0 until the first read.
     id: u64,
+    /// The step that was next at its latest read.
+    touched: u64,
     first: u64,
     length: u64,
     /// All that was asked for in them.
@@ -235,14 +239,17 @@ impl Forecast {
 impl Run {
     /// Returns whether the block of `range` is new to the run, which starts again as `id` after a seek.
     /// A stream, or a run from a file's start, may skip about in its last two blocks and the next, as
-    /// a decoder's threads do.
+    /// a decoder's threads do. After a break it may not, or it would take each scattered read there for its own.
     fn touch(&mut self, range: &Range<u64>, id: u64) -> bool {
         let (index, next) = (range.start / BLOCK_BYTES, self.first + self.length);
         let is_near = range.start.abs_diff(self.end) <= LONG_BYTES;
-        let goes_on = (is_near || self.is_stream || self.first == 0)
+        let has_broken_off = id - std::mem::replace(&mut self.touched, id) > STEPS_OF_A_BREAK;
+        let may_skip = (self.is_stream || self.first == 0) && !has_broken_off;
+        let goes_on = (is_near || may_skip)
             && (self.first.max(next.saturating_sub(2))..=next).contains(&index);
         if self.id == 0 || !goes_on {
-            *self = Self { id, first: index, length: 1, end: range.end, ..Self::default() };
+            let end = range.end;
+            *self = Self { id, touched: id, first: index, length: 1, end, ..Self::default() };
             return true;
         }
         self.end = range.end;

@@ -202,6 +202,23 @@ async fn a_long_read_in_the_kernels_pieces_fetches_no_block_but_a_stream_of_them
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_that_has_broken_off_goes_on_only_from_its_end() {
+    for (others, offset, fetched) in [(0, 40 * TILE, MIB), (80, 0, MIB), (80, 40 * TILE, TILE)] {
+        let world = World::new(1, &[("f", 2 * MIB), ("texture", 24 * MIB)]);
+        let blocks = counted_reader(&world, 64, 100_000).await;
+        let stream = blocks.open(&path("f")).await.unwrap();
+        let texture = blocks.open(&path("texture")).await.unwrap();
+        stream.read(0, MIB).await.unwrap();
+        for tile in 0..others {
+            texture.reopen().read(MIB + (1 + 17 * tile) * TILE, TILE).await.unwrap();
+        }
+        let before = bytes_asked_for(&world);
+        stream.read(MIB + offset, TILE).await.unwrap();
+        assert_eq!(bytes_asked_for(&world) - before, fetched, "{others} reads, then {offset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_from_a_files_start_fetches_no_part_though_its_pieces_are_out_of_order() {
     const PIECE: u64 = 128 << 10;
     let world = World::new(1, &[("f", 2 * MIB)]);
