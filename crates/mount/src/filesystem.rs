@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use fuser::{
@@ -178,7 +179,7 @@ impl fuser::Filesystem for Filesystem {
                     state.refuse_call(refusal, reader.on_refused(offset, length, flags))
                 })
             };
-            match caller.unless_killed(read).await {
+            match caller.unless_killed(pin!(read)).await {
                 Ok(bytes) => reply.data(&bytes),
                 Err(errno) => {
                     state.repeats.on_refused(caller.thread, (inode, offset)).await;

@@ -1,6 +1,7 @@
 //! One open file.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -39,7 +40,7 @@ impl Reader {
         // Block by block, so that an outage is remembered for the one that it hit.
         while pieces.is_empty() || at < end {
             let block = (self.file.path().clone(), Some(at / BLOCK_BYTES));
-            let piece = outages.ask(block, self.file.read_in_block(at, end)).await;
+            let piece = outages.ask(block, pin!(self.file.read_in_block(at, end))).await;
             // The file is proven to exist, so the peer is at fault.
             let piece = piece.map_err(|refusal| match refusal.outcome() {
                 Outcome::NotFound => Refusal::NotHere,

@@ -248,7 +248,8 @@ impl State {
             Reader::new(view.blocks.file(path.clone(), entry), inode)
         });
         if offset == 0 || self.inodes.lock().awaits_admission(inode) {
-            self.admit(thread, &path, &view).await.map_err(|it| self.refuse(it))?;
+            // Boxed, as every read would otherwise carry the room for its look-ups.
+            Box::pin(self.admit(thread, &path, &view)).await.map_err(|it| self.refuse(it))?;
             self.inodes.lock().mark_admitted(inode);
         }
         if is_new || offset == 0 {
