@@ -31,7 +31,7 @@ We first assumed that every read comes in pieces of 128 KiB. A trace showed that
 
 **The kernel alone asks for 1.5 times what the program wants**: 53.8 kB for each read, by `strace` of the mount. So the target of 1.2 is out of a mount's reach with these reads. Direct I/O would give exact ranges, and lose the page cache and `mmap`. It was not tried.
 
-First blocks add 0.16, and **the last 0.4 is not traced**. We guessed that reads which overlap in time were counted twice towards a stream. They were, but mending that changed nothing.
+First blocks add 0.16, and **the last 0.4 is not traced**. We guessed that reads which overlap in time were counted twice towards a stream. They were, but mending that changed nothing. [A later entry](tools-beside-their-floor.md#streams-that-had-broken-off) found most of it.
 
 ## What the rule cost streams, and how that showed
 

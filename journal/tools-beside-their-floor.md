@@ -63,7 +63,7 @@ One run each, with a final `sync`. Files have 4 kB on average.
 
 The disk stood idle while a group was named. Once it does not, all designs are at the floor, which is the making of the files. `syncfs` would save a third of the processor time, but it waits for every other writer on that disk, 200 times over. A mirror keeps to one group, as [its disk may be a grantor's](a-mirrors-first-copy.md).
 
-## Rows that were traced and not changed
+## Rows that were traced first
 
 | Row | Measured | Where it goes |
 |---|---|---|
@@ -71,6 +71,68 @@ The disk stood idle while a group was named. Once it does not, all designs are a
 | The library at 550 a second. The goal is 80 µs | 226 µs in one run, of which the pacing timer alone takes 46 | A read that follows a sleep finds cold caches: the same read takes 74 µs when the library is busy. System calls are 43%. One thread gave 203, and no yield 224 |
 | A mirror's hit, 4 deep. The goal is 25 µs | 124 µs in one run, on ten cores | The mirror sleeps 0.7 times for each read. The goal came from six cores of another machine, so the two cannot be compared |
 | Its miss. The goal is half of 0.7's | 582 µs, or 4.7 hits | 32% is the write into the page cache, 16% the connection to the source, and 17% the reply. Nearly all of that write is the kernel's copy into new pages. No second design was tried |
+
+## Second designs
+
+The switches are in the commit "Try other threads, allocators, read-ahead and caches for scattered reads". The rows took turns in three rounds. **The first round was up to a fifth slower, and the gateway's second was for its first rows**, so a small gain in rate proves nothing. Processor time and bytes are steadier.
+
+### The gateway
+
+A profile had the connection's task at 13% of all, and waits for glibc's one heap at 3%. A count of calls showed who allocates there for each read: rustls copies every record of 16 KiB into a new buffer, and hyper takes 8 KiB.
+
+| 16 callers | Reads a second | µs for each | MiB | The peer's µs |
+|---|---|---|---|---|
+| Release 0.7 | 7,945; 7,887; 8,195 | 488 | 273 | 94 |
+| **As it is** | 11,780; 13,446; 10,947 | 282 | 285 | 68 |
+| A worker that wakes hands on the polling of sockets | 12,290; 14,017; 11,219 | 296 | 286 | 65 |
+| No slot for the task that was woken last | 12,395; 13,853; 13,252 | 293 | 296 | 55 |
+| Sockets are polled after every second task | 11,757; 13,498; 13,934 | 280 | 291 | 60 |
+| The connection on a thread of its own | 11,153; 12,782; 13,259 | 278 | 285 | 55 |
+| mimalloc up to 32 KiB | 12,367; 14,662; 14,938 | 266 | 295 | 58 |
+| Up to 300 KiB | 12,427; 14,140; 14,897 | 274 | 334 | 56 |
+| That, and four connections | 16,372; 13,981; 16,386 | 312 | 329 | 71 |
+
+We had guessed at tokio's scheduling, and none of its settings matters. mimalloc up to 32 KiB gives about 7%, and was **taken out again**: a paused reply's buffers no longer reuse what the cache frees for them. 400 such replies grew a gateway by 47 to 50 MiB in place of 39 to 41, and its test allows 44. Only the records from mimalloc showed no gain on the busy machine. A gateway that keeps no part sent 1.58 bytes for each wanted one, as it reads a long part in several chunks.
+
+Only the last row reaches twice 0.7's rate, and it costs the peer a quarter more than the row above.
+
+### Streams that had broken off
+
+With direct I/O the kernel asks for exact ranges, and the mount still fetched 1.6 bytes for each. So **we were wrong to blame the kernel for all of it**. A pinned mount tells readers apart by their place in the file. A run that had once been a stream, or had begun at a file's start, took any later read in its three blocks for a sequel. It fetched that block and read ahead, and so crept through the file. Now it may skip about only until others have entered 64 blocks. On the busy machine 16, 64 and 256 gave 1.78, 1.77 and 1.84 bytes, from 2.02.
+
+| The mount, 16 threads | Reads a second | µs | Bytes for each wanted one | The peer's µs |
+|---|---|---|---|---|
+| Release 0.7 | 11,761; 11,454; 11,372 | 429 | 3.14 | 121 |
+| Before | 11,984; 14,821; 14,928 | 316 | 2.45 | 94 |
+| A call that waits is spawned only when it is woken | 13,394; 15,130; 14,301 | 300 | 2.42 | 88 |
+| The connection on a thread of its own | 11,577; 11,900; 12,164 | 289 | 2.38 | 86 |
+| mimalloc up to 300 KiB, for 61 MiB more | 15,619; 15,503; 16,380 | 296 | 2.48 | 91 |
+| Direct I/O | 13,989; 15,431; 16,187 | 222 | 1.61 | 66 |
+| **Streams break off**, which was kept | 13,562; 15,061; 14,868 | 263 | 1.99 | 80 |
+| And the kernel reads ahead by 32 KiB, not 128 | 14,095; 15,041; 14,989 | 267 | 1.86 | 79 |
+| Or direct I/O | 13,865; 14,866; 15,296 | 208 | 1.48 | 66 |
+| Or four connections | 17,083; 17,218; 18,070 | 308 | 1.93 | 88 |
+
+Fewer bytes did not raise the rate. Every design with one connection ends near 15,000, where the peer's one task has 66 µs for each read. A stream of 4 KiB reads fell from 802 MB/s to 462 with the shorter read-ahead, and to 99 with direct I/O, so neither was kept.
+
+A read's state had 17 KB, mostly room for a rare look-up and second copies of futures. Boxing the look-up took it to 12.7 KB, and a read from 249 µs to 218 at a load of 200. The copies then went too.
+
+### `find -ls`
+
+A listing hashed about ten keys for each name, and built its path twice. It now hashes four, and the mount's maps use foldhash. That took the mount from 8.4 µs a name to 6.8, on the busy machine. On idle cores `find` then took 1.42 to 1.47 s, and 1.33 to 1.52 with 0.7. Of `find`'s own time, 57% is the kernel making inodes and names from the listing, and 26% is `stat`. To list the next folder ahead would risk units, and was not tried.
+
+### The library, and a mirror
+
+| µs for each read | The library at 550 a second | A mirror's hit, 4 deep | Its miss |
+|---|---|---|---|
+| Release 0.7 | 182 (182 to 208) | 95 (92 to 108) | 455 (421 to 490) |
+| Now | 191 (182 to 209) | 92 (91 to 100) | 431 (424 to 448) |
+| The reply is passed on, and nothing is cached | | 325 | 462 |
+| No fetching ahead | | 96 | 485 |
+| The cache stays in memory | | 96 | 516 |
+| One worker in every process | | 72 | 295 |
+
+The last four rows had 17 s stolen by the host. We had guessed that a miss pays for its write, but without the write it costs no less. It pays for changing threads: the mirror sleeps 3.6 times for each miss, and 0.6 times on one worker. One worker cannot serve a farm. A worker for each core that shares no task, each with its own connections to the source, should get that gain, and was not built.
 
 ## Real tools
 
@@ -96,8 +158,35 @@ Each version adds a shot of 200 small files, which a following mount reads once,
 
 heaptrack put 70 of each mirror's 85 to 104 live MB in the hashes and records of pieces that had long been deleted. They stayed until 160,000 later ones had come. They now go once most are dead, and their bounds follow a container's limit. The on-demand mirror then had 57 MiB after 445 versions too.
 
-**The full mirror has 38 MB live, and the rest is free memory in glibc's heaps**, one for each of its 135 threads. Fewer heaps were not made the default, as threads that serve reads would share them, and that was not timed. **The mount still grows by 1.1 KiB for each file that it has shown.** By the code that is its inodes, which last until the kernel forgets them, its records of dates and of earlier listings, which have bounds, and the names that `unmount --check` needs, which have none.
+**The full mirror has 38 MB live, and the rest is free memory in glibc's heaps**, one for each of its 135 threads. Fewer heaps were not made the default, as threads that serve reads would share them, and that was not timed. The mount grew by 1.1 KiB for each file that it had shown.
+
+### The mount's bounds
+
+| What it keeps | Bytes for each file, by the code | Its bound |
+|---|---|---|
+| Inodes | 350 | The kernel's cache, which takes three times as much itself and gives way under pressure |
+| Earlier listings | 370 | A million entries. Now fewer in a container under 2 GiB |
+| The names for `unmount --check` | 100 | It had none. Now likewise. Past it the check passes only if one version was read |
+| Records of dates | 240 | Four million records, or about 1.4 million files. The dates of a file that keeps changing had none, and now have the same |
+
+In these single runs each version adds 2,000 files. The mount was told of a limit of 64 MiB, which was not enforced. Its kernel's names were dropped after each version, as under pressure, or were kept.
+
+| Private MiB after so many files | 20,000 | 60,000 | 100,000 | 120,000 |
+|---|---|---|---|---|
+| Before: dropped; kept | 37; 42 | 68; 103 | 105; 117 | 123; 172 |
+| Now | 38; 44 | 64; 93 | 83; 114 | 88; 134 |
+
+**So all has a bound, but that of the dates is still too high for a small container.** To forget them sooner would have `make` rebuild everything. Worse, a fold of only the newer tables would then forget, and older records would count again. To read each record from its table would take a thread's round trip for every key, unless tables had filters. Neither was built. Nor does the mount ask the kernel to drop old inodes, since their pages would have to be paid for again.
 
 ## Idle mounts still poll
 
-An idle mount asks a grantor for its status once a second. Grantors could push a revocation, but silence must still be told from a cut within about a second, which takes a message as often. The mount cannot wait for its next call either, as the kernel serves cached pages without one. Nothing was changed.
+An idle mount asks a grantor for its status once a second. Grantors could push a revocation, but silence must still be told from a cut within about a second, which takes a message as often. The mount cannot wait for its next call either, as the kernel serves cached pages without one.
+
+| Option | Why not |
+|---|---|
+| Grantors hold the question until something changes | A grantor that is cut off holds it too. The mount would serve its cache for as long as it waits |
+| They push, and the mount asks every 10 s | The same, for 10 s. Each pinned mount also becomes a subscriber at a grantor |
+| An idle mount empties the kernel's cache, and then stops asking | It cannot tell that it is idle, as a pinned mount hears of no cached read. The job would pay for those blocks again |
+| Only a mount that has shown nothing stays silent | It is sound, but a special case for a mount that nobody uses |
+
+Polling costs a mount 0.7 to 1 ms of processor time a second, on the busy machine. Nothing was changed.

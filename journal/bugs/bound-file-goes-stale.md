@@ -16,7 +16,7 @@ A container got one file by a bind mount, or the mount as the lower layer of an 
 
 ## Fix
 
-None. The old bytes could be opened at the repeat, but then the container would never see the change. Mount with `--pin`, or bind the folder.
+None. The old bytes could be opened at the repeat, but then the container would never see the change. The new bytes could be opened with direct I/O, but `stat` and `mmap` belong to the inode, so a copy would be cut to the old size. An error is better than either. Mount with `--pin`, or bind the folder.
 
 ## Test
 
