@@ -58,6 +58,12 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills all of `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// The whole file.
+    fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size()? as usize];
+        self.read_at(0, &mut bytes)?;
+        Ok(bytes)
+    }
     /// Writes all of `bytes`, or fails having written any part.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Shortens the file.

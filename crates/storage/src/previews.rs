@@ -189,8 +189,7 @@ pub(crate) fn read_all(disk: &dyn Disk, names: &[String]) -> io::Result<Vec<Vec<
     let mut found = Vec::new();
     for name in names.iter().filter(|name| format::is_preview(name)) {
         let file = disk.open(name)?;
-        let mut bytes = vec![0; file.size()? as usize];
-        file.read_at(0, &mut bytes)?;
+        let bytes = file.read_all()?;
         for place in [&bytes[..], &bytes[bytes.len() / 2..]] {
             let length = Frame::parse(place).map(|frame| FRAME_HEADER + frame.records.len());
             found.extend(length.map(|length| place[..length].to_vec()));

@@ -94,8 +94,7 @@ pub fn log_ending(disk: &dyn Disk) -> io::Result<LogEnding> {
     let Some(newest) = newest else { return Ok(LogEnding::Whole) };
     let name = format::segment_name(newest);
     let file = disk.open(&name)?;
-    let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
+    let bytes = file.read_all()?;
     let mut rest = bytes.get(FILE_HEADER..).unwrap_or_default();
     while let Some(frame) = Frame::parse(rest) {
         rest = &rest[FRAME_HEADER + frame.records.len()..];
@@ -163,8 +162,7 @@ impl Replay {
     fn segment(&mut self, disk: &dyn Disk, number: u64) -> io::Result<()> {
         let name = format::segment_name(number);
         let file = disk.open(&name)?;
-        let mut bytes = vec![0; file.size()? as usize];
-        file.read_at(0, &mut bytes)?;
+        let bytes = file.read_all()?;
         format::check_file_header(&name, SEGMENT_MAGIC, &bytes)?;
         let bad = |offset| damage(format!("{name} is damaged at byte {offset}"));
 
