@@ -70,7 +70,7 @@ A search for runs of six equal lines found 637 pairs. We read the 125 that it do
 
 | Repeat | Outcome |
 |---|---|
-| The checks of an appointment, the end of one, and the route to a shared folder | Each is written once |
+| The checks of an appointment, the end of one, the route to a shared folder, reading a file of the log, and listing a copy's records | Each is written once |
 | `crates/upgrade` beside the ledger | Stays. It is frozen, so that format 2 replays as it did |
 | Signatures of `Source` and `Network`, lists of fields, and runs of constants | Stay. They hold no rule |
 | The first steps of tests, mostly of restores | Stay, so that each story reads by itself |

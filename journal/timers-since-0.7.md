@@ -16,7 +16,7 @@ Behaviour had to stay the same. So two timers were merged only if they had both 
 | `LAST_WAIT`, 3 s | One for a mount that ends, and one for any process that ends |
 | `BURST`, 40 ms | How far queries may run ahead of their share of time, and the most that one query counts for |
 
-That leaves 305. None could be deleted. The guess was that many new timers would repeat old ones, and it was wrong: values such as 10 ms recur, but for unrelated reasons.
+That left 305, and the last mends of 0.8 added four. None could be deleted. The guess was that many new timers would repeat old ones, and it was wrong: values such as 10 ms recur, but for unrelated reasons.
 
 ## What stays
 
@@ -24,6 +24,8 @@ That leaves 305. None could be deleted. The guess was that many new timers would
 |---|---|---|---|
 | `budget` | `HEARTBEAT` | 750 ms | The leader ends the enrolment of a run that is silent for a second |
 | | `STAY` | 30 s | A run that stopped pulsing at once could bring the crowd back |
+| | `ASK_TO_WIDEN` | 100 ms | A line whose reads wait behind a narrow allowance asks again for a wider one |
+| `link` | `POSITION_EVERY` | 1 s | A slow command asks its grantor how far the log has come |
 | `grantor` | `BETWEEN_FORWARDS` | 2 ms | What a crowd sends through a follower shares one packet |
 | | `UNHURRIED` | 3 ms | Spaces out the entries that nobody waits for |
 | | `BURST` | 40 ms | Only a flood of queries makes any wait. It replaced two timers |
@@ -32,6 +34,8 @@ That leaves 305. None could be deleted. The guess was that many new timers would
 | | `LOOK_EVERY` | 1 s | How often a leader looks for a better placed voter |
 | `storage` | `CLOSE` | 0.5 ms | Closer syncs save little and cost much |
 | `model` | `SITE` | 8 ms | A distance and no wait. Several crates share this one meaning of a site |
+| | `REPORT_WAIT` | 1 s | How long a source has to report when it is asked |
+| `content` | `COARSEST_TICK` | 2 s | A folder that changes twice within this may keep its time of change |
 | `wire` | `LONG` | 2 ms | Also a distance. From here on, a little loss holds CUBIC to a fraction of the link |
 | | `DISTANCES_LAST` | 1 h | A grantor that was far, or only down, is tried again |
 | `peer` | `STALL` | 500 ms | Readers are better off at another copy than behind a stalled disk |
