@@ -15,8 +15,9 @@ Behaviour had to stay the same. So two timers were merged only if they had both 
 | `CACHE_WAIT`, 2 s | One wait for cached blocks, and an unnamed one for cached listings. Both are on one disk |
 | `LAST_WAIT`, 3 s | One for a mount that ends, and one for any process that ends |
 | `BURST`, 40 ms | How far queries may run ahead of their share of time, and the most that one query counts for |
+| `COARSEST_TICK`, 2 s | The tick of a disk's clock, once for folders and once, as a number, for a copy's files |
 
-That left 305, and the last mends of 0.8 added four. None could be deleted. The guess was that many new timers would repeat old ones, and it was wrong: values such as 10 ms recur, but for unrelated reasons.
+With four that the last mends of 0.8 added, that leaves 309. None could be deleted. The guess was that many new timers would repeat old ones, and it was wrong: values such as 10 ms recur, but for unrelated reasons.
 
 ## What stays
 
@@ -35,7 +36,6 @@ That left 305, and the last mends of 0.8 added four. None could be deleted. The 
 | `storage` | `CLOSE` | 0.5 ms | Closer syncs save little and cost much |
 | `model` | `SITE` | 8 ms | A distance and no wait. Several crates share this one meaning of a site |
 | | `REPORT_WAIT` | 1 s | How long a source has to report when it is asked |
-| `content` | `COARSEST_TICK` | 2 s | A folder that changes twice within this may keep its time of change |
 | `wire` | `LONG` | 2 ms | Also a distance. From here on, a little loss holds CUBIC to a fraction of the link |
 | | `DISTANCES_LAST` | 1 h | A grantor that was far, or only down, is tried again |
 | `peer` | `STALL` | 500 ms | Readers are better off at another copy than behind a stalled disk |
@@ -51,6 +51,7 @@ That left 305, and the last mends of 0.8 added four. None could be deleted. The 
 | `host` | `PATIENCE` | 500 ms | A revocation does not wait for a home that hangs |
 | | `LAST_WAIT` | 3 s | Nor does a process that ends |
 | | `LONGEST_HANG` | 60 s | A NAS fails over in less, so after this a disk is taken for broken |
+| | `COARSEST_TICK` | 2 s | A fact and no wait: a second write within one tick of FAT may move no time |
 | `mirror` | `QUEUED`, `JITTER` | 10 ms, 2 ms | They tell a sync that stood in a queue from one that was merely slow |
 | | `LONGEST_REST` | 100 ms | A copy gets on even if its disk is always crowded |
 | `history` | `HEAD_START` | 300 ms | One silent peer does not hold up `log` |

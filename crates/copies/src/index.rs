@@ -18,8 +18,6 @@ use rustix::fs::Stat;
 
 use super::lock::lock;
 
-/// A second write within one tick of a disk's clock may move no time. FAT's tick is the longest.
-const TICK_SECONDS: u64 = 2;
 /// The first row has the length that the file had when it was last rewritten.
 const HEAD_BYTES: usize = 17;
 /// The file is rewritten once it has twice that length, and this much more.
@@ -92,7 +90,7 @@ impl Stamp {
         let (modified, changed) = (it.st_mtime_nsec as i64, it.st_ctime_nsec as i64);
         let parts = [it.st_ino as i64, it.st_size, it.st_mtime, modified, it.st_ctime, changed];
         let hash = blake3::hash(parts.map(i64::to_le_bytes).as_flattened());
-        (now.abs_diff(it.st_mtime) > TICK_SECONDS)
+        (now.abs_diff(it.st_mtime) > files::COARSEST_TICK.as_secs())
             .then(|| Self(std::array::from_fn(|at| hash.as_bytes()[at])))
     }
 }

@@ -4,8 +4,12 @@ use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::time::Duration;
 
 use tempfile::NamedTempFile;
+
+/// A second write within one tick of a disk's clock may move no time. FAT's tick is the longest.
+pub const COARSEST_TICK: Duration = Duration::from_secs(2);
 
 /// Durably gives `path` these contents, or leaves it as it was. Only its owner may read it.
 /// If it has them already, that takes no room on the disk.

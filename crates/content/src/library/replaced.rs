@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
+use countdown_host::files::COARSEST_TICK;
 use countdown_model::SharePath;
 use countdown_model::delivery::{
     REPLACED_PREFIX, STAGED_PREFIX, end_in_hidden_names, is_a_hidden_name,
@@ -17,8 +18,6 @@ use super::copy::{FileCopy, Spot};
 
 /// So many files of the right name and size are tried, those of the right date first.
 const MOST_TRIED: usize = 16;
-/// A folder that changes again within this time may keep its time of change.
-const COARSEST_TICK: Duration = Duration::from_secs(2);
 
 /// The hidden names in a folder, sorted.
 type Names = Arc<[String]>;
