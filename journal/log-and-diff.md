@@ -61,7 +61,29 @@ Trying 100,000 filters is lost in a command's start. The last row misses the sec
 
 Not measured: a disk with a cold cache, and owners that share the whole show in turn. Each owner has its own salts, so such versions may have no folder's hash in common, and would be compared in full.
 
-The first way to fill the share used the real `share --path` code, and had slowed to 48 versions a second by version 2,500. A profile showed that each publication lists the share's directory in the library, which has two files or more for each version. With 105,000 files there, a `put` of one file took 0.60, 0.68 and 0.83 s. That is not mended.
+The first way to fill the share used the real `share --path` code, and had slowed to 48 versions a second by version 2,500. A profile showed that each publication lists the share's directory in the library, which has two files or more for each version. With 105,000 files there, a `put` of one file took 0.60, 0.68 and 0.83 s.
+
+## Making both cost what has changed
+
+| Cost | Now |
+|---|---|
+| Each comparison parsed both versions of a folder of 1,000 shots, to find one row | A stored folder's head lists its chunks by checksum. Only those that the other side lacks are read |
+| A page sorted its open paths again for each 128 versions, and `--json` built a tree for each change | The paths are indexed once, and the changes are written straight out |
+| A publication listed the directory for leftover drafts, for the next pack's number, and for the packs that exist | A process lists it at its first publication. It then counts on from its last number, and looks for a pack by name. A prune still removes drafts |
+
+A file with the next number would spare the first listing too, but adds a write to every publication. Subfolders would change what every release has stored. Neither was built.
+
+The same share, in three alternating runs at high priority under a load of about 200. The old build is a release build and the new one a development build, so the gain is understated. The answers were equal.
+
+| Seconds | Before | After |
+|---|---|---|
+| `diff` of all versions | 5.5, 6.1, 6.2 | 2.6, 2.6, 3.0 |
+| Its processor time | 7.0, 7.0, 6.9 | 2.1, 2.2, 2.1 |
+| `diff` of the last 1,000 | 0.92, 0.92, 1.26 | 0.62, 0.28, 0.43 |
+| A receiver's first `put` | 1.26, 1.35, 0.96 | 0.78, 0.56, 0.79 |
+| Its second | 1.07, 1.18, 1.17 | 0.12, 0.13, 0.18 |
+
+The chunks alone had brought the processor time to 2.9 s. **No release build was timed on idle cores, so the long `diff` is not shown to take under a second.** Its five pages are still listed in turn, on one core.
 
 ## The audit
 
