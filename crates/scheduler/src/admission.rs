@@ -69,7 +69,7 @@ impl Pacer {
     /// falls as soon as answers `lag`, since the peer's word must come through the same queue.
     pub fn least_open(&self, lag: Duration, depots: u8, now: Instant) -> usize {
         let ample = OPEN_READS / usize::from(depots);
-        if !trial!("cleared") && self.cleared_at.is_some_and(|at| now < at + MAX_STALL) {
+        if self.cleared_at.is_some_and(|at| now < at + MAX_STALL) {
             return ample;
         }
         let by_lag = ample as f64 * PING_AFTER.div_duration_f64(lag).powi(2);
@@ -82,7 +82,7 @@ impl Pacer {
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        !trial!("batch") && self.batch > 0 || self.earned_by(now) >= 0.0
+        self.batch > 0 || self.earned_by(now) >= 0.0
     }
 
     /// Whether the peer has room even for a read that is late anyway.

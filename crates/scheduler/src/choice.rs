@@ -67,8 +67,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         let would_leave = unable > 0
             && nearest_ready < Duration::MAX
             && is_further(nearest_ready, nearest_unable);
-        let doubted_since =
-            (!trial!("doubt") && (unable >= WITNESSES || would_leave)).then_some(since);
+        let doubted_since = (unable >= WITNESSES || would_leave).then_some(since);
         let (nearest_site, max_distance) = (None, None);
         let mut choice = Self {
             pool,
@@ -104,7 +103,7 @@ impl<'a, R, P> Choice<'a, R, P> {
     /// The peer that should answer soonest, of those against which nothing is known, and the leaf's depots.
     pub fn best(&mut self, most_depots: usize) -> Option<(PeerId, Depots)> {
         let first = self.first()?;
-        if !trial!("first_connected") && self.silent > 1 && !self.pool.is_up(first.peer) {
+        if self.silent > 1 && !self.pool.is_up(first.peer) {
             return Some((self.first_connected().unwrap_or(first.peer), Depots::default()));
         }
         let mut depots = self.depots(first, most_depots);
@@ -131,9 +130,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         let mut peers = Vec::from_iter(usable.take(self.silent.clamp(WITNESSES, MAX_PROBED)));
         peers.extend(self.last_resort().filter(|_| peers.is_empty()));
         // One whose own silence has just ended may have shared the break, and is merely first to speak.
-        peers.retain(|it| {
-            trial!("woke") || self.pool[*it].woke_at.is_none_or(|at| self.now >= at + PING_AFTER)
-        });
+        peers.retain(|it| self.pool[*it].woke_at.is_none_or(|at| self.now >= at + PING_AFTER));
         // All are probed together, so that a second silent peer adds no wait.
         peers.into_iter().find(|peer| self.pool.probe(*peer, since, self.now))
     }
@@ -204,7 +201,7 @@ impl<'a, R, P> Choice<'a, R, P> {
     fn publisher_past_mirrors(&self) -> Option<&'a Candidate> {
         let Read { is_unsourced, failed, wanted, .. } = self.read;
         let witnesses = failed.iter().filter(|(_, retry_at)| retry_at.is_some()).count();
-        (!trial!("past_mirrors") && *is_unsourced && witnesses >= WITNESSES).then_some(())?;
+        (*is_unsourced && witnesses >= WITNESSES).then_some(())?;
         self.candidates().find(|it| {
             it.role == Role::Publisher
                 && self.is_usable(it)
@@ -245,8 +242,7 @@ impl<'a, R, P> Choice<'a, R, P> {
                 let peer = &self.pool[it.peer];
                 // One that is gone still has its part of the window, so a new depot would only divide
                 // the rest more finely. A download wants another link all the same.
-                let holds_units = !trial!("holds_units")
-                    && !is_download
+                let holds_units = !is_download
                     && peer.standing(self.now) >= Standing::Silent
                     && peer.has_served_within(MAX_AVOID, self.now);
                 if it == first || holds_units || !(peer.is_lost(self.now) || self.is_far(it)) {
@@ -269,16 +265,14 @@ impl<'a, R, P> Choice<'a, R, P> {
             let soonest = ready.clone().take(count).enumerate().min_by_key(|&(place, peer)| {
                 let reads = self.lane(peer).map_or(0, Lane::reads) as u32;
                 // A folder does not make a further depot fetch for a trifle.
-                let handicap = MIN_GAIN / 16
-                    * if is_download || trial!("handicap") { 0 } else { place as u32 };
+                let handicap = MIN_GAIN / 16 * if is_download { 0 } else { place as u32 };
                 (self.wait_at_depot(peer) + self.delay(peer) * reads / 4 + handicap, reads)
             });
             soonest.map(|(_, peer)| peer)
         };
         let has_backlog = |peer| self.lane(peer).is_some_and(|it| it.waiting() > 0);
         // While fetches are slow, a second depot would only add to them.
-        let fetches_are_slow =
-            !trial!("slow_fetches") && !self.leaf.is_warm() && self.leaf.miss.at(self.now) > TICK;
+        let fetches_are_slow = !self.leaf.is_warm() && self.leaf.miss.at(self.now) > TICK;
         match among(if is_download {
             MAX_DEPOTS
         } else if fetches_are_slow {
@@ -289,7 +283,7 @@ impl<'a, R, P> Choice<'a, R, P> {
             // Far from the grantors, a leaf needs the units of all its depots.
             depot if !fetches_are_slow && self.is_dry(depot) => among(MAX_DEPOTS),
             // No depot stands idle while hits wait unsent at another.
-            depot if !trial!("free_depot") && self.leaf.is_warm() && has_backlog(depot) => {
+            depot if self.leaf.is_warm() && has_backlog(depot) => {
                 let is_free = |it: &PeerId| !has_backlog(*it) && self.pool[*it].lag <= PING_AFTER;
                 ready.clone().find(is_free).or(Some(depot))
             }
@@ -307,14 +301,12 @@ impl<'a, R, P> Choice<'a, R, P> {
     ) -> Option<PeerId> {
         let (wanted, now) = (&self.read.wanted, self.now);
         let at_depot = self.wait_at_depot(depot);
-        if trial!("quicker") || at_depot <= MIN_GAIN {
+        if at_depot <= MIN_GAIN {
             return None;
         }
         let measured = self.wait(depot) - self.pool[depot].round_trip.unwrap_or_default();
         let is_ready = |it: &&PeerId| self.pool[**it].standing(now) == Standing::Ready;
-        let has_a_choice = !trial!("has_a_choice")
-            && depots.len() > PREFERRED
-            && depots.iter().filter(is_ready).count() > 1;
+        let has_a_choice = depots.len() > PREFERRED && depots.iter().filter(is_ready).count() > 1;
         let (mut best, mut seen) = (None, [0; 3]);
         for it in wanted.beside(first) {
             let (limit, wait) = match it.role {
@@ -375,7 +367,7 @@ impl<'a, R, P> Choice<'a, R, P> {
 
     /// Whether earlier reads will take the units that `peer` last said it had, and it has had no time to get more.
     fn is_dry(&self, peer: PeerId) -> bool {
-        let is_recent = |at| !trial!("dry") && self.now < at + 2 * self.leaf.refill.at(self.now);
+        let is_recent = |at| self.now < at + 2 * self.leaf.refill.at(self.now);
         self.lane(peer)
             .is_some_and(|it| it.reads() >= it.units && it.sent_at.is_some_and(is_recent))
     }

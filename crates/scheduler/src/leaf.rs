@@ -124,7 +124,7 @@ impl Leaf {
     }
 
     pub fn is_warm(&self) -> bool {
-        !trial!("warm") && self.hits_in_a_row >= WARM_HITS
+        self.hits_in_a_row >= WARM_HITS
     }
 
     pub fn is_busy(&self) -> bool {
@@ -141,8 +141,7 @@ impl Leaf {
         for lane in &mut self.lanes {
             if lane.peer == peer || (kind == 0 && depots.contains(&lane.peer)) {
                 let (last, kept) = lane.uses[kind].unwrap_or((number, number));
-                let is_interleaved =
-                    !trial!("interleaved") && (2..=INTERLEAVED_READS).contains(&(number - last));
+                let is_interleaved = (2..=INTERLEAVED_READS).contains(&(number - last));
                 let more = if is_interleaved { 2 * INTERLEAVED_READS } else { 0 };
                 lane.uses[1] = None;
                 lane.uses[kind] = Some((number, kept.max(number + more)));
@@ -183,8 +182,7 @@ impl Lane {
 
     /// The same for the reads whose files have no source. They must not hold up the leaf's other files.
     pub fn takes_unsourced(&self, now: Instant) -> bool {
-        trial!("unsourced_pace")
-            || self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY)
+        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY)
     }
 
     pub fn release(&mut self) {

@@ -12,17 +12,6 @@
 //!
 //! `journal/one-scheduler.md` and `journal/pacing-a-crowd.md` have the reasons and the measurements.
 
-/// Whether the variable `TRIAL` names this switch. Most take a rule out.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static IS_NAMED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == $name))
-        });
-        *IS_NAMED
-    }};
-}
-
 mod admission;
 mod choice;
 mod connection;

@@ -146,7 +146,7 @@ impl Peer {
     pub fn on_heard(&mut self, quiet: Duration, now: Instant) {
         self.heard_at = Some(now);
         let quiet = quiet.saturating_sub(self.round_trip.unwrap_or_default());
-        if !trial!("stall") && quiet >= self.stall(now).max(PEER_QUEUE) {
+        if quiet >= self.stall(now).max(PEER_QUEUE) {
             self.stall = Some((quiet.min(MAX_STALL / 2), now));
         }
     }
@@ -201,10 +201,7 @@ impl Peer {
     /// Puts the peer behind its mirrors, for a time that doubles while the fault recurs.
     pub fn avoid(&mut self, fault: Fault, now: Instant) {
         // A mirror whose other fetches succeed lacks only one file's sources.
-        if !trial!("lacking")
-            && fault == Fault::Lacking
-            && self.fetched_at.is_some_and(|at| now < at + MAX_STALL)
-        {
+        if fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
             return;
         }
         match &mut self.avoided {

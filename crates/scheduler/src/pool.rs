@@ -47,9 +47,6 @@ pub struct Pool<R> {
     pub grantors_seen_at: Option<Instant>,
     /// When this process was last seen to be short of processor time.
     pub ran_late_at: Option<Instant>,
-    pub ticked_at: Option<Instant>,
-    pub runtime_is_behind: bool,
-    pub swamped_at: Option<Instant>,
 }
 
 impl<R> Pool<R> {
@@ -66,9 +63,6 @@ impl<R> Pool<R> {
             has_news: false,
             grantors_seen_at: None,
             ran_late_at: None,
-            ticked_at: None,
-            runtime_is_behind: false,
-            swamped_at: None,
         }
     }
 
@@ -129,8 +123,7 @@ impl<R> Pool<R> {
     /// How long any peer may well take, while answers keep coming and all are late. Pings and
     /// handshakes would then only add to an overload. Beside a peer that stalls, others are prompt.
     pub fn common_queue(&self, now: Instant) -> Option<Duration> {
-        let (lag, at) =
-            self.late.filter(|(_, at)| !trial!("common_queue") && now < *at + MAX_STALL)?;
+        let (lag, at) = self.late.filter(|(_, at)| now < *at + MAX_STALL)?;
         self.prompt_at.is_none_or(|it| at >= it + TICK).then(|| (2 * lag).clamp(RETRY, CROWDED))
     }
 
@@ -143,11 +136,6 @@ impl<R> Pool<R> {
     /// Whether this process has lately been short of processor time.
     pub fn is_starved(&self, now: Instant) -> bool {
         self.ran_late_at.is_some_and(|at| now < at + MAX_STALL / 2)
-    }
-
-    pub fn is_behind(&self, now: Instant) -> bool {
-        trial!("+tick") && self.ticked_at.is_some_and(|at| now > at + TICK + PING_AFTER / 2)
-            || self.runtime_is_behind
     }
 
     pub fn blame(&mut self, peer: PeerId, fault: Fault, now: Instant) {
@@ -321,11 +309,7 @@ impl<R> Pool<R> {
     /// Pings, or finds the connection silent. Returns when to look again, or `None` to hang up.
     pub fn check(&mut self, id: ConnectionId, now: Instant) -> Option<Instant> {
         // A starved reader's alarms are its own, and each move would starve it further.
-        let most = if self.is_starved(now) && !trial!("starved_patience") {
-            Duration::MAX
-        } else {
-            MAX_PATIENCE
-        };
+        let most = if self.is_starved(now) { Duration::MAX } else { MAX_PATIENCE };
         let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
         let queue = self.common_queue(now).unwrap_or_default();
         let patience = patience.max(queue);
@@ -338,9 +322,7 @@ impl<R> Pool<R> {
             _ if connection.silent_since.is_some() => return Some(close_at),
             (true, Some(timer)) => {
                 // The peer's other connections may have had the link meanwhile.
-                let others = heard_at
-                    .filter(|_| !trial!("others"))
-                    .map(|at| timer.quiet(now).0.saturating_sub(now - at));
+                let others = heard_at.map(|at| timer.quiet(now).0.saturating_sub(now - at));
                 timer.judge(queue, patience + others.unwrap_or_default().min(MAX_STALL), now)
             }
             (_, None) if connection.purpose == Purpose::Main => {

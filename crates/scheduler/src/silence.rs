@@ -107,13 +107,10 @@ impl SilenceTimer {
     pub fn on_pong(&mut self, now: Instant) -> Option<Instant> {
         let ping = self.ping.take()?;
         (self.sampled_at, self.writes_since_sample) = (now, 0);
-        if !trial!("ping_delay") {
-            self.ping_delay.next_delay();
-        }
+        self.ping_delay.next_delay();
         // Time behind a steady flow of our own replies is no reason to be slow to notice its end.
         let waited = ping.longest_wait_for_frame.max(self.round_trip.min());
-        let waited =
-            if trial!("frame_wait") { now - ping.sent_at } else { waited.min(now - ping.sent_at) };
+        let waited = waited.min(now - ping.sent_at);
         self.round_trip.sample(waited);
         Some(ping.sent_at)
     }
@@ -129,8 +126,7 @@ impl SilenceTimer {
     /// Whether to add a ping to the write that is about to leave. If so, the caller must.
     pub fn wants_ping(&mut self, probed: bool, now: Instant) -> bool {
         self.writes_since_sample = self.writes_since_sample.saturating_add(1);
-        let sample_due = !trial!("samples")
-            && self.writes_since_sample >= WRITES_PER_SAMPLE
+        let sample_due = self.writes_since_sample >= WRITES_PER_SAMPLE
             && now - self.sampled_at >= SAMPLE_INTERVAL;
         let due = self.ping.is_none() && (probed || sample_due);
         if due {
@@ -152,14 +148,10 @@ impl SilenceTimer {
             return NextStep::Ping;
         };
         // A link on which replies take long also stalls for long when it loses a packet.
-        let allowed = self
-            .round_trip
-            .silent_after()
-            .max(self.transfer_time * u32::from(!trial!("transfer_time")))
-            .max(patience);
+        let allowed = self.round_trip.silent_after().max(self.transfer_time).max(patience);
         let mut silent_at = ping.sent_at.max(ping_at) + allowed;
         // A timer this late shows that our own machine stalled, perhaps with the peer on it.
-        if !trial!("own_stall") && now > silent_at + PING_AFTER / 2 {
+        if now > silent_at + PING_AFTER / 2 {
             silent_at = *self.excused_until.get_or_insert(now + PING_AFTER);
         }
         if now < silent_at { NextStep::AskAgainAt(silent_at) } else { NextStep::Silent }
@@ -178,7 +170,7 @@ impl Patience {
     pub fn on_spoke(&mut self, called_at: Instant, now: Instant) {
         let patience = self.at(now);
         let is_news = self.0.is_none_or(|(raised_at, _)| raised_at < called_at);
-        if !trial!("patience") && is_news && now - called_at < 4 * patience {
+        if is_news && now - called_at < 4 * patience {
             self.0 = Some((now, (2 * patience).min(MAX_STALL / 2)));
         }
     }

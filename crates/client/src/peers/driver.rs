@@ -126,17 +126,6 @@ impl Driver {
     ) -> T {
         let (mut state, mut dials) = (self.state.lock(), Vec::new());
         let now = Instant::now().into_std();
-        if countdown_scheduler::trial!("+depth")
-            && let Ok(runtime) = Handle::try_current()
-        {
-            state.scheduler.set_behind(runtime.metrics().global_queue_depth() > 32);
-        }
-        if countdown_scheduler::trial!("+by_depth")
-            && let Ok(runtime) = Handle::try_current()
-            && runtime.metrics().global_queue_depth() > 32
-        {
-            state.scheduler.on_swamped(now);
-        }
         let result = call(&mut state, now);
         let State { scheduler, signals, .. } = &mut *state;
         for output in scheduler.outputs(now) {

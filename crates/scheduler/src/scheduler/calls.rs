@@ -45,15 +45,6 @@ impl<R: Clone> Scheduler<R> {
         self.pool.add_peer(device)
     }
 
-    pub fn set_behind(&mut self, is_behind: bool) {
-        self.pool.has_news |= self.pool.runtime_is_behind && !is_behind;
-        self.pool.runtime_is_behind = is_behind;
-    }
-
-    pub fn on_swamped(&mut self, now: Instant) {
-        self.pool.swamped_at = Some(now);
-    }
-
     /// Starts a read. It lasts until [`Self::finish`].
     pub fn submit(&mut self, wanted: Wanted, payload: R, now: Instant) -> ReadId {
         let leaf = self.leaves.entry(wanted.leaf).or_default();
@@ -63,7 +54,7 @@ impl<R: Clone> Scheduler<R> {
             leaf.usual = Some(wanted.clone());
         }
         leaf.growth.reads += usize::from(wanted.manner == Manner::Prompt);
-        self.pool.ticked_at = Some(*self.ticked_at.get_or_insert(now));
+        self.ticked_at.get_or_insert(now);
         self.last_id += 1;
         let id = ReadId(self.last_id);
         self.reads.insert(id, Box::new(Read::new(wanted, payload, now)));
@@ -234,9 +225,7 @@ impl<R: Clone> Scheduler<R> {
 
     /// What to do. To be called after every other call, or batch of calls.
     pub fn outputs(&mut self, now: Instant) -> impl Iterator<Item = Output<R>> {
-        if (trial!("reviews") || self.reviews < REVIEWS_PER_TICK)
-            && std::mem::take(&mut self.pool.has_news)
-        {
+        if self.reviews < REVIEWS_PER_TICK && std::mem::take(&mut self.pool.has_news) {
             self.review_all(false, now);
         }
         self.pool.outputs.drain(..)

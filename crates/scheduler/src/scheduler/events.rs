@@ -243,22 +243,10 @@ impl<R: Clone> Scheduler<R> {
             } else if !is_wanted {
                 self.review(request.read, now);
             }
-            if !trial!("refuse_backlog") && refusal == Some(&Refusal::Exhausted) {
+            if refusal == Some(&Refusal::Exhausted) {
                 self.refuse_backlog(cap, id.peer, request.since, now);
             }
             self.pump(cap, id.peer, now);
-            if trial!("+pump")
-                && self.pool.swamped_at.is_some_and(|at| now < at + MAX_STALL / 2)
-                && self.pool.all().map(|it| it.1.requests.len()).sum::<usize>() <= 4
-            {
-                let lanes = self.leaves[&cap].lanes.iter();
-                let newest = lanes.filter_map(|it| {
-                    Some((it.gates.iter().filter_map(|it| it.newest()).max()?, it.peer))
-                });
-                let mut newest = Vec::from_iter(newest);
-                newest.sort();
-                newest.into_iter().rev().for_each(|(_, peer)| self.pump(cap, peer, now));
-            }
         }
         let Request { payload, since, is_cancelled, .. } = request;
         Some(Settled { payload, sent_at: since, is_abandoned: is_cancelled, is_wanted })

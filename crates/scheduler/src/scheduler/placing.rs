@@ -61,7 +61,7 @@ impl<R: Clone> Scheduler<R> {
             *asked_at = now;
         }
         let is_first = lane.gates[usize::from(is_long)].waiting() == 0;
-        let is_paced = lane.pacer.pace.is_some() || trial!("+fresh");
+        let is_paced = lane.pacer.pace.is_some();
         if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, &read.wanted, now) {
             return self.send(id, peer, now);
         }
@@ -101,14 +101,9 @@ impl<R: Clone> Scheduler<R> {
         let leaf = self.leaves.get(&cap)?;
         let (lane, age) = (leaf.lane(peer)?, |id: &ReadId| now - self.reads[id].since);
         let mut newest = leaf.lanes.iter().filter_map(|it| it.gates[class].prompt.last());
-        let is_held =
-            !trial!("held") && class == 0 && leaf.growth.has_lasted() && lane.pacer.pace.is_some();
+        let is_held = class == 0 && leaf.growth.has_lasted() && lane.pacer.pace.is_some();
         let has_spare =
             !is_held || newest.all(|id| age(id) >= MAX_STALL) && lane.pacer.has_spare(now);
-        if trial!("+fresh") && self.pool.swamped_at.is_some_and(|at| now < at + MAX_STALL / 2) {
-            let has_spare = self.pool.all().map(|it| it.1.requests.len()).sum::<usize>() < 4;
-            return lane.gates[class].next(true, |id| has_spare || age(id) < PEER_QUEUE);
-        }
         lane.gates[class]
             .next(is_held || leaf.growth.is_growing(now), |id| has_spare || age(id) < PEER_QUEUE)
     }
@@ -233,11 +228,7 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     let bytes = || {
         let in_path = path_bytes(path);
         let in_path = in_path.min(pool.bytes_in(lane.peer, 2 * MAX_STALL).unwrap_or(in_path));
-        MIN_OPEN_BYTES
-            + in_path
-            + pool
-                .bytes_in(lane.peer, TICK + peer.lag * u32::from(!trial!("lag_bytes")))
-                .unwrap_or(0)
+        MIN_OPEN_BYTES + in_path + pool.bytes_in(lane.peer, TICK + peer.lag).unwrap_or(0)
     };
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
@@ -247,43 +238,20 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
     // A mirror fetches for many readers.
     let pacer = if matches!(wanted.manner, Manner::Fetch(_)) { None } else { Some(&lane.pacer) };
-    let is_due = trial!("pacer") || wanted.is_long || pacer.is_none_or(|it| it.is_due(now));
+    let is_due = wanted.is_long || pacer.is_none_or(|it| it.is_due(now));
     let least = pacer
         .map_or(OPEN_READS, |it| it.least_open(pool.lag(lane.peer, now), lane.told_depots, now));
     let (is_dry, is_crowded) =
         (lane.units == 0, lane.pacer.pace.is_some() && peer.lag > PING_AFTER);
     let queue = match pool.is_starved(now) {
         // The queue is the reader's own, and fewer requests would only make it fall behind.
-        true if !is_crowded && !trial!("starved_queue") => CROWDED,
-        _ if is_crowded && !trial!("crowded_half") || is_dry && !trial!("dry_half") => {
-            PEER_QUEUE / 2
-        }
+        true if !is_crowded => CROWDED,
+        _ if is_crowded || is_dry => PEER_QUEUE / 2,
         _ => PEER_QUEUE,
     };
     // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
-    let misses = if !trial!("misses") && peer.only_waits_for_fetches(now) && !is_dry {
-        OPEN_READS
-    } else {
-        0
-    };
+    let misses = if peer.only_waits_for_fetches(now) && !is_dry { OPEN_READS } else { 0 };
     // Requests that sit out a stall form no queue.
     let limit = gate.served_in(path + queue + peer.stall(now) * 3 / 2, now).max(least) + misses;
-    let is_behind = pool.is_behind(now) && wanted.manner == Manner::Prompt;
-    if is_behind && (gate.open > 0 || !trial!("+one")) {
-        return false;
-    }
-    let is_swamped = wanted.manner == Manner::Prompt
-        && (trial!("+by_ticks") && pool.is_starved(now)
-            || pool.swamped_at.is_some_and(|at| now < at + MAX_STALL / 2));
-    let by_rate = gate.served_in(path + TICK / 2, now);
-    let out = || pool.all().map(|it| it.1.requests.len()).sum::<usize>();
-    let limit = match is_swamped {
-        true if trial!("+lane2") => by_rate.max(2),
-        true if trial!("+lane4") => by_rate.max(4),
-        true if trial!("+client8") && out() >= 8 => 0,
-        true if trial!("+client16") && out() >= 16 => 0,
-        true if trial!("+client32") && out() >= 32 => 0,
-        _ => limit,
-    };
     wanted.manner == Manner::Test || (answers && fits && is_due && gate.open < limit)
 }

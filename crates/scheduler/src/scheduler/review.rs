@@ -33,19 +33,14 @@ impl<R: Clone> Scheduler<R> {
         if self.ticked_at.is_some_and(|at| now > at + TICK + PING_AFTER / 2) {
             self.pool.ran_late_at = Some(now);
         }
-        self.pool.ticked_at = Some(now);
         self.note_progress(now);
         self.reviews = 0;
         self.ticks += 1;
         self.review_all(true, now);
         self.tick_reviews = std::mem::take(&mut self.reviews);
-        if !trial!("level") {
-            self.level_backlogs(now);
-        }
+        self.level_backlogs(now);
         self.stale(now).into_iter().for_each(|id| self.tell(id, Event::Shed, now));
-        if !trial!("promote") {
-            self.promote_passed_over(now);
-        }
+        self.promote_passed_over(now);
         // A backlog that is getting on is far from its deadlines.
         let serves = |lane: &Lane| lane.progress_at.is_some_and(|at| now < at + MAX_STALL / 2);
         self.look_at(self.queues(serves), true, now, |it, id| {
@@ -120,7 +115,7 @@ impl<R: Clone> Scheduler<R> {
         now: Instant,
         mut look: impl FnMut(&mut Self, ReadId),
     ) {
-        let sent = if trial!("+quiet") && !is_tick { self.sent_in_doubt() } else { self.sent() };
+        let sent = self.sent();
         let unsent = queues.iter().filter(|_| is_tick).flat_map(|it| self.reads_in(*it)).flatten();
         let turns = unsent.filter(|id| id.0 % TURNS == self.ticks % TURNS);
         let mut due = BTreeSet::from_iter(turns.chain(&sent).copied());
@@ -142,7 +137,7 @@ impl<R: Clone> Scheduler<R> {
             queues = queues.into_iter().zip(before).filter(goes_on).map(|it| it.0).collect();
             have_left |= !queues.is_empty();
         }
-        if have_left && !trial!("have_left") {
+        if have_left {
             // Some took the room of those that ended, before their own turn came.
             self.sent().difference(&sent).for_each(|id| look(self, *id));
         }
@@ -155,14 +150,6 @@ impl<R: Clone> Scheduler<R> {
             Place::Queued(peer) => self.pool[peer].standing(now) != Standing::Ready,
             Place::Judged | Place::Sent(_) => false,
         })
-    }
-
-    fn sent_in_doubt(&self) -> BTreeSet<ReadId> {
-        let all = self.pool.all().filter(|(id, it)| {
-            let peer = &self.pool[id.peer];
-            it.silent_since.is_some() || peer.is_cut_off || peer.avoided.is_some()
-        });
-        all.flat_map(|(_, it)| &it.requests).map(|it| it.read).collect()
     }
 
     fn sent(&self) -> BTreeSet<ReadId> {
@@ -250,9 +237,7 @@ impl<R: Clone> Scheduler<R> {
         match next.or_else(|| choice.last_resort().filter(|_| is_overdue)) {
             // A peer that has had only a short turn may be merely slow, so it keeps the request.
             Some(peer) if is_overdue => {
-                if !trial!("give_up_lane") {
-                    self.give_up_on_lane(id, attempt, now);
-                }
+                self.give_up_on_lane(id, attempt, now);
                 self.move_to(id, peer, now >= attempt.at + OVERDUE, now);
             }
             Some(peer) if silent_since.is_some() => self.move_to(id, peer, true, now),
@@ -296,8 +281,7 @@ impl<R: Clone> Scheduler<R> {
     fn leave_if_trickling(&mut self, id: ReadId, attempt: Attempt, now: Instant) {
         let read = &self.reads[&id];
         let Some(leaf) = self.leaves.get_mut(&read.wanted.leaf) else { return };
-        if !trial!("trickle")
-            && leaf.spare_units > 0
+        if leaf.spare_units > 0
             && now >= attempt.at + SLOW_MIB
             && let Some(time) =
                 self.pool[attempt.connection.peer].pace.of(read.wanted.bytes.into(), now)
@@ -398,8 +382,7 @@ impl<R: Clone> Scheduler<R> {
             lane.and_then(|it| it.progress_at).into_iter().for_each(|at| read.on_progress(at));
         }
         // A backlog earns time because its turn will come. That is no longer so once the window is held elsewhere.
-        let is_in_vain = !trial!("in_vain")
-            && read.wanted.manner == Manner::Prompt
+        let is_in_vain = read.wanted.manner == Manner::Prompt
             && now >= read.first_deadline
             && self.leaves.get(&read.wanted.leaf).is_some_and(|it| it.is_window_held(now));
         match read.place {
