@@ -382,7 +382,8 @@ impl<C> Link<C> {
             }
             FromGrantor::Named { leader, .. } => self.grantors.on_leader(device, leader),
             FromGrantor::Reply { id: POSITION, position, .. } => {
-                if path.position.replace(position).is_some_and(|earlier| earlier < position) {
+                let earlier = path.position.replace(position);
+                if earlier.is_some_and(|earlier| earlier < position) {
                     self.calls.on_log_grown(now);
                 }
             }
