@@ -149,3 +149,7 @@ These are the frames of the first three seconds, with 200 busy jobs and 500 ligh
 | Readers' first questions, each on a new connection | 711 |
 
 Readers repeated next to nothing, and sent 11 pings in eight seconds. So the mirrors' questions are an eighth of the frames, and less of the packets, since each reader also shakes hands. Only routes that the holder hands on would remove them. A mirror must not dial where a reader tells it to, so a grantor would have to sign those, and each job would upload 8 KB to each mirror. **That was not built, and a job still asks as many questions.** It would spare the followers' processors more than their cards.
+
+# The third run
+
+The questions are the second run's three, and a fourth: do the mended commands get through the set-up? One machine has played that set-up, but only 1% of the load. The fleet is the same 424 machines, since smaller ones do not carry the target and larger ones fill their tunnels. The build is "Record the second designs for a node's reads, and the mount's bounds".
