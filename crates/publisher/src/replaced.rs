@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use countdown_host::files;
+use countdown_host::{durable, files};
 
 const ROW_BYTES: usize = size_of::<u64>();
 const PAGE_BYTES: usize = 256 << 10;
@@ -24,12 +24,14 @@ impl ReplacedList {
         if traces.is_empty() {
             return Ok(());
         }
-        if !self.0.exists() {
-            files::create(&self.0, &[])?;
-        }
-        let file = File::options().write(true).open(&self.0)?;
+        let folder = self.0.parent().expect("it is in the home");
+        files::private_folder(folder)?;
+        let file = File::options().write(true).create(true).truncate(false).open(&self.0)?;
         // A kill or a full disk may have left a part of a row.
         let end = file.metadata()?.len() / ROW_BYTES as u64 * ROW_BYTES as u64;
+        if end == 0 {
+            durable::sync_path(folder)?;
+        }
         file.write_all_at(&Vec::from_iter(traces.iter().flat_map(|it| it.to_le_bytes())), end)?;
         file.sync_data()
     }
