@@ -75,6 +75,16 @@ A lost "leaving" row remains. The file then looks deleted by the user, and the s
 - A folder that is behind [still refuses some changes of kind](bugs/folder-that-is-behind-keeps-a-name.md).
 - After a kill, a folder's "leaving" row hid the "arriving" row of the file that took its name, and so a deletion of that file.
 
+A later sweep of 134 seeds with kills, on a crowded machine, lost no file and undid nobody's work. Nine seeds failed, each on a refusal or a count that the model does not allow. Kills fall by the clock, so some do not repeat.
+
+| Seeds | What happened | Cause |
+|---|---|---|
+| 10, 243 | A conflict at a path that the model has no change for | By the logs, an empty folder, which the model lacks. Both fail without the later fixes too |
+| 48, 201 | An emptied folder is in the way of `get`, or is submitted as new | Probably a killed download's working file, in a folder that the artist has moved |
+| 204, 281, 290 | The receiver's folder differs from the share at a folder's name | 204 and 281 passed once that folder could catch up. 290 still fails, as it did before |
+| 248 | The receiver's owner shares a new file, and is told of a conflict | Not traced. It repeats |
+| 19 | `submit` exits with 6, as another delivery "is not finished", after two killed ones | Not traced. It did not repeat |
+
 ## Old bytes
 
 A backup that is copied over a copy has exact bases, and they are the newest. Only the bytes show what it is. `share` already asks the group for [traces](../docs/publishing.md#old-copies) of replaced files at every delivery, but judged them by what the receiver's folder had seen, which is everything. Now a trace of a writer's bytes raises a question, at no further query, and `--allow-revert` answers it.
