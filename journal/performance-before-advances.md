@@ -163,7 +163,7 @@ times as long. [The journal](timing-every-command.md) has that profile, and runs
 | Copying 10,000 files of 300 bytes in one folder | 4,081; 3,488; 3,182 | 2,308; 2,440; 2,371 | 757, 904, 860 |
 | Copying 9,000 small files in 4,086 folders | 1,415; 1,248; 1,174 | 6,831; 6,346; 6,442 | 4,027; 3,591; 3,486 |
 
-The suite `library` times every call of the [Rust library](../docs/library.md#speed). These are the main ones:
+The suite `library` times every call of the [Rust library](../docs/library.md). It runs the example `time-calls`, by `python3 scripts/bench commands target/release/countdown library`. These are the main ones:
 
 | Call | Runs |
 |---|---|
