@@ -78,4 +78,4 @@ A name inside a granted folder, a name outside the scope and a complete listing 
 
 ### What is left
 
-A peer answers only while it holds a unit. So a listing that takes the capability's last unit is not checked, once the grantors confirm that none is left. Refusing it would break exact counts, and nothing in it can be read.
+A peer answers only while it holds a unit. So a listing that takes the capability's last unit [is not checked](bugs/last-listing-is-not-checked.md), once the grantors confirm that none is left. Refusing it would break exact counts. [A second reading](absence-second-reading.md) has what else was tried and found.

@@ -73,6 +73,7 @@ Those are model-labelled.
 ### The client, and its choice of a peer
 
 - [Single jobs of a farm wait 300 to 800 ms while its mirrors are cold](cold-farm-holds-single-jobs.md)
+- [A lying peer can shorten a listing that takes the last unit](last-listing-is-not-checked.md)
 - [Where reads still miss the 200 ms](late-reads.md)
 - [Lost packets after a cut keep a read going for over 10 s](losses-after-a-cut-prolong-a-read.md)
 
@@ -909,6 +910,7 @@ Those are model-labelled.
 - [A paced job's waiting reads learned of its revocation at two a second](revoked-crowd-is-refused-slowly.md)
 - [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
 - [A reader that fell a little behind had reads refused](starved-reader-is-refused.md)
+- [A listing was paid for again at each attempt while the grantors were away](unconfirmed-listing-is-paid-again.md)
 - [Reads that only waited used up the reader's processors](waiting-reads-burn-the-readers-cores.md)
 - [Reads were told "no majority" seconds after it was back](waiting-reads-go-back-one-at-a-time.md)
 

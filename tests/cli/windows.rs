@@ -51,7 +51,7 @@ fn a_busy_job_reads_through_its_windows_until_one_revocation_ends_them_all() {
     // To end one window would not stop the job.
     let revoke = format!("revoke {} --wait", windows[0]["id"].as_str().unwrap());
     assert!(cluster.admin().refused(2, &revoke).contains(&format!("a window of {cap}")));
-    read();
+    keep_busy(&cluster, &cap, read);
 
     cluster.admin().ok(&format!("revoke {cap} --wait"));
     let (served, refusals) = burst(&runtime, &capability);

@@ -9,7 +9,7 @@ use countdown_content::{
 };
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Hash, Refusal, SharePath};
+use countdown_model::{CapId, Hash, Outcome, Refusal, SharePath};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
@@ -26,6 +26,7 @@ const MAX_FOLDERS: usize = 4_096;
 pub(crate) type Spelled = (Listed, Arc<[Box<str>]>);
 
 /// All the pages of one listing.
+#[derive(Clone)]
 struct Pages {
     listed: Listed,
     spelled: Arc<[Box<str>]>,
@@ -38,6 +39,8 @@ struct Pages {
 /// One capability's cached listings.
 pub(crate) struct Listings {
     memory: Mutex<Weighted<SharePath, Spelled, Option<Spelled>>>,
+    /// Paid for while no grantor could confirm what they lack. The next attempt only asks for that.
+    unconfirmed: Mutex<Weighted<SharePath, Pages>>,
     disk_cache: Option<DiskCache>,
     paid: Mutex<Paid>,
     /// How many names were sought in each folder.
@@ -57,6 +60,7 @@ impl Listings {
     pub fn new(cap: CapId, cache_dir: Option<&Path>) -> Self {
         Self {
             memory: Mutex::new(Weighted::new(MAX_ENTRIES)),
+            unconfirmed: Mutex::new(Weighted::new(MAX_ENTRIES)),
             disk_cache: cache_dir.map(|folder| DiskCache::new(folder, cap)),
             paid: Mutex::default(),
             look_ups: Mutex::new(lru()),
@@ -168,14 +172,23 @@ impl Capability {
         most_pages: u64,
     ) -> Result<Option<Spelled>, Refusal> {
         let disk_cache = self.listings().disk_cache.as_ref();
-        let pages = self.list_pages(path, disk_cache, most_pages).await?;
-        let Some(Pages { mut listed, spelled, held, first_page }) = pages else { return Ok(None) };
+        let unconfirmed = self.listings().unconfirmed.lock().remove(path);
+        let pages = match unconfirmed {
+            None => self.list_pages(path, disk_cache, most_pages).await?,
+            paid_for => paid_for,
+        };
+        let Some(pages) = pages else { return Ok(None) };
+        let Pages { mut listed, spelled, held, first_page } = pages.clone();
         if let Some((cursor, body)) = held {
             // The pages are not kept whole until they have passed, as they may be a liar's.
-            let is_doubted = match &mut listed {
-                Listed::Folder { entries, .. } => Box::pin(self.add_hidden(path, entries)).await?,
-                Listed::File(_) | Listed::Link(_) => false,
+            let checked = match &mut listed {
+                Listed::Folder { entries, .. } => Box::pin(self.add_hidden(path, entries)).await,
+                Listed::File(_) | Listed::Link(_) => Ok(false),
             };
+            if checked.as_ref().is_err_and(|refusal| refusal.outcome() == Outcome::Unavailable) {
+                self.listings().unconfirmed.lock().keep(path.clone(), pages, listed.weight());
+            }
+            let is_doubted = checked?;
             match disk_cache {
                 Some(disk_cache) if is_doubted => disk_cache.clear().await,
                 Some(disk_cache) => disk_cache.store(path, cursor, body).await,

@@ -58,6 +58,10 @@ impl Run<'_> {
 
     /// The first of `numbers` whose name is not `is_before`, or else their end.
     fn skip(&self, mut numbers: Range<u64>, is_before: impl Fn(&str) -> bool) -> u64 {
+        // Frames on twos have gaps of one.
+        if !numbers.is_empty() && !is_before(&self.name(numbers.start)) {
+            return numbers.start;
+        }
         while !numbers.is_empty() {
             let middle = numbers.start.midpoint(numbers.end);
             match is_before(&self.name(middle)) {

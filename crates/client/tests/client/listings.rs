@@ -256,3 +256,41 @@ async fn the_only_peers_listing_may_take_the_last_unit() {
     world.state().units = 1;
     assert_eq!(names(&world.capability().list(&path("")).await.unwrap()), ["p.1", "p.2", "p.3"]);
 }
+
+/// Expected to fail: see `journal/bugs/last-listing-is-not-checked.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a frame was hidden")]
+async fn the_only_peer_cannot_hide_a_frame_from_a_listing_that_takes_the_last_unit() {
+    let world = with_one_peer_left(1);
+    world.state().units = 1;
+    world.set(0, Mood::Hiding(Scope::parse(["p.1", "p.3"]).unwrap()));
+    if let Ok(listed) = world.capability().list(&path("")).await {
+        assert_eq!(names(&listed), ["p.1", "p.2", "p.3"], "a frame was hidden");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_that_waits_for_the_grantors_is_paid_for_once() {
+    let world = with_one_peer_left(1);
+    let capability = world.capability();
+    world.state().is_witness_away = true;
+    for _ in 0..3 {
+        assert_eq!(capability.list(&path("")).await, Err(Refusal::NoMajority));
+    }
+    world.state().is_witness_away = false;
+    let listed = capability.list(&path("")).await.unwrap();
+    assert_eq!((names(&listed), world.spent()), (vec!["p.1", "p.2", "p.3"], 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_listing_is_not_believed_for_having_waited() {
+    let world = with_one_peer_left(1);
+    let capability = world.capability();
+    world.set(0, Mood::Hiding(Scope::parse(["p.1", "p.3"]).unwrap()));
+    world.state().is_witness_away = true;
+    assert_eq!(capability.list(&path("")).await, Err(Refusal::NoMajority));
+    world.state().is_witness_away = false;
+    world.set(0, Mood::Well);
+    assert_eq!(capability.list(&path("")).await, Err(Refusal::Corrupt(path(""))));
+    assert_eq!(names(&capability.list(&path("")).await.unwrap()), ["p.1", "p.2", "p.3"]);
+}

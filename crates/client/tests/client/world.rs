@@ -49,6 +49,8 @@ pub struct State {
     pub hidden: BTreeSet<usize>,
     pub units: u64,
     pub revoked: bool,
+    /// The peers have units, but reach no grantor to sign what is missing.
+    pub is_witness_away: bool,
     /// The member's leaf, if a team holds the capability. Peers take any other for revoked.
     pub leaf: Option<CapId>,
     /// What the routes of a grantor that lags call that leaf.
@@ -376,6 +378,9 @@ impl World {
             &FromPeer::Served { id, units: Default::default(), waits: Default::default() },
             |body| match mood {
                 Mood::Dark => Err(Refusal::NoMajority.into()),
+                _ if state.is_witness_away && matches!(op, Operation::Missing { .. }) => {
+                    Err(Refusal::NoMajority.into())
+                }
                 Mood::SlowSource => Err(Refusal::Fetching.into()),
                 Mood::Refusing(refusal) => Err(refusal.into()),
                 _ if state.revoked => Err(Refusal::Revoked.into()),

@@ -60,6 +60,7 @@ async fn adding_another_grantor_meanwhile_fails_and_says_what_the_first_waits_fo
     // As a new command, which has not seen the grantor go.
     let (group, new) = (Group::new(cluster.admin.clone(), group.roster()), cluster.another().await);
     let refusal = add(&group, cluster.members[new].endpoint.clone()).await.unwrap_err();
+    assert_eq!(refusal.outcome(), Outcome::Unavailable);
     let told = refusal.to_string();
     assert!(told.contains("as one is held back") && told.contains(WAITS), "{told}");
 }
