@@ -24,7 +24,6 @@ pub fn runtime(is_one_reader: bool) -> Result<Runtime> {
         builder.worker_threads(READERS_WORKERS);
     }
     if let Some(runtime) = builder.enable_all().build().ok().filter(|_| can_start(SPARE_THREADS)) {
-        countdown_host::keep_awake(&runtime);
         return Ok(runtime);
     }
     Ok(Builder::new_multi_thread().worker_threads(1).enable_all().build()?)

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use countdown_model::limits::{RESTING, WINDOW};
-use countdown_model::trial;
 
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
 const LAST_UNITS: u64 = WINDOW - RESTING;
@@ -158,8 +157,7 @@ pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -
     let units = target.saturating_sub(held);
     // A line with a reserve is never parked, so nothing would recall the rest of its share.
     let has_room = allowance * 4 >= ask.share.unwrap_or(RESTING);
-    let is_due =
-        ask.need > 0 || units * if trial("earlier") { 10 } else { 4 } >= target || is_narrow;
+    let is_due = ask.need > 0 || units * 4 >= target || is_narrow;
     (target > allowance && units >= ask.need.max(1) && has_room && is_due && trim(ask).is_none())
         .then_some(Reserve { units, allowance })
 }
@@ -182,17 +180,10 @@ fn spare(ask: Ask, needed: u64) -> u64 {
     // Spare units that wait for the log would hold up every advance to the line behind them.
     let by_credit =
         ask.advanceable.map_or(wanted, |it| it.saturating_sub(needed + CREDIT_FOR_NEEDS));
-    let rest = ask.advanceable.unwrap_or(0).saturating_sub(needed);
     let most = match (ask.visit, ask.surplus >= AMPLE) {
         (Visit::Side, _) => 0,
         (Visit::Depot, true) => wanted,
-        (Visit::Depot, false) if trial("half") && ask.share.is_none() => by_credit.max(rest / 2),
-        (Visit::Depot, false) if trial("eight") && ask.share.is_none() => {
-            by_credit.max((rest / 2).min(rest.saturating_sub(8)))
-        }
-        (Visit::Depot, false) if trial("most") => by_credit.max(rest * 3 / 4),
         (Visit::Depot, false) => by_credit,
-        (Visit::Hop, false) if ask.advanceable.is_some() && trial("hop") => rest / 3,
         (Visit::Hop, false) if ask.advanceable.is_some() => 0,
         (Visit::Hop, _) => {
             let by_window = RESTING.saturating_sub(ask.window + needed);

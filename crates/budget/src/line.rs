@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::refill::{Report, Terms, Update, Verdict};
-use countdown_model::{CapId, DeviceId, LineId, Refusal, limits, trial};
+use countdown_model::{CapId, DeviceId, LineId, Refusal, limits};
 
 use crate::Time;
 use crate::account::Account;
@@ -443,12 +443,6 @@ impl<W> Line<W> {
         let totals = self.account.totals();
         let reserve = totals.granted - self.told.settled;
         let last = (CHANGE_OF_LEADER + 2 * path.refill).min(MAX_LAST_PART);
-        let far = match () {
-            () if trial("early") => Duration::from_millis(625),
-            () if trial("earlier") => Duration::from_millis(750),
-            () => last,
-        };
-        let last = (last + 10 * path.distance).min(far);
         let last = reserve * last.as_millis() as u64 / 1_000;
         if reserve <= self.account.allowance() || !self.demand.is_reading() || self.recalled {
             None
@@ -486,14 +480,7 @@ impl<W> Line<W> {
     /// One of several depots has too small a part of the window to wait for [`MIN_REPORT`].
     fn min_report(&self) -> u64 {
         let third = self.account.allowance().div_ceil(RENEW_AT).clamp(1, MIN_REPORT);
-        let least = if self.depots > 1 { third } else { MIN_REPORT };
-        let spare = self.account.totals().granted.saturating_sub(self.told.need);
-        let needed = self.told.need.saturating_sub(self.told.settled);
-        match spare {
-            1.. if trial("third") => least.min(needed + spare.div_ceil(3)),
-            1.. if trial("second") => least.min(needed + spare.div_ceil(2)),
-            _ => least,
-        }
+        if self.depots > 1 { third } else { MIN_REPORT }
     }
 
     /// A report that `renounces` gives up any grant that is on its way, and asks for nothing.
@@ -510,7 +497,6 @@ impl<W> Line<W> {
     ) -> Report {
         let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
-        recent *= if trial("double") { 2 } else { 1 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
         let is_pressed = self.pressing.count(now) > recent / PRESSED_AT;
         if self.depots > 1 && !is_pressed && self.account.totals().held() > self.account.in_window()
@@ -572,7 +558,6 @@ impl<W> Line<W> {
 
     /// The granted totals that the line needs and wants.
     fn asks(&self, path: Path) -> (u64, u64) {
-        let path = Path { distant: path.distant && !(self.depots > 1 && trial("part")), ..path };
         let room = self.demand.room(path, self.account.taken());
         let waiting = self.waiters.len() as u64;
         let stock = if self.refused.is_some() { 0 } else { self.demand.stock(path) };

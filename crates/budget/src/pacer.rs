@@ -114,11 +114,7 @@ impl Pacer {
 
     pub fn path(&self) -> Path {
         let refill = self.commit_time.smoothed() + self.pace.gap();
-        Path {
-            refill,
-            distance: self.path.unwrap_or_default(),
-            distant: self.path > Some(20 * NEAR),
-        }
+        Path { refill, distant: self.path > Some(20 * NEAR) }
     }
 
     pub fn is_near(&self) -> bool {

@@ -26,5 +26,5 @@ mod turn;
 
 pub use patience::{Need, Patience};
 pub use runtime_file::RuntimeFile;
-pub use thread::{BULK_BYTES, OwnThread, give_way, keep_awake};
+pub use thread::{BULK_BYTES, OwnThread, give_way};
 pub use turn::Turn;

@@ -18,17 +18,6 @@ pub fn give_way() {
     let _ = rustix::process::setpriority_process(None, NICENESS_OF_BULK);
 }
 
-/// Has one worker of a grantor poll its sockets, and never sleep.
-pub fn keep_awake(runtime: &Runtime) {
-    if countdown_model::trial("awake") && std::env::args().any(|it| it == "grantor") {
-        runtime.spawn(async {
-            loop {
-                tokio::task::yield_now().await;
-            }
-        });
-    }
-}
-
 /// Dropping it ends its tasks.
 pub struct OwnThread(Option<Runtime>);
 
@@ -36,11 +25,7 @@ impl OwnThread {
     /// Starts a thread called `name`.
     pub fn start(name: &str) -> io::Result<Self> {
         let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name(name).enable_all().build()?;
-        if name == "consensus" {
-            keep_awake(&runtime);
-        }
-        Ok(Self(Some(runtime)))
+        Ok(Self(Some(builder.worker_threads(1).thread_name(name).enable_all().build()?)))
     }
 
     /// Where to spawn its tasks.

@@ -41,14 +41,7 @@ impl Checking {
         let turn = |(at, path): &(usize, &Path)| {
             let is_own = own == Some(path.device)
                 && path.owed_checks.is_none_or(|it| now < it.since + path.patience());
-            let is_silent = path.liveness.is_silent() && countdown_model::trial("silent");
-            (
-                !is_own,
-                is_silent,
-                is_long(path),
-                path.owed_checks.map(|it| it.latest),
-                Some(*at) <= last,
-            )
+            (!is_own, is_long(path), path.owed_checks.map(|it| it.latest), Some(*at) <= last)
         };
         let (next, _) = grantors.paths().enumerate().min_by_key(turn)?;
         let next = grantors.paths_mut().nth(next)?;

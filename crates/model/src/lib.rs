@@ -68,10 +68,3 @@ pub use refusal::{Outcome, Refusal};
 pub use release::Release;
 pub use round_trip::{CROWDED, MIN_SILENCE, RoundTrip, excuse_for};
 pub use scope::Scope;
-
-/// Whether the variable `TRIAL` names this design.
-pub fn trial(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    NAMES.split(',').any(|it| it == name)
-}

@@ -109,20 +109,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         let mut depots = self.depots(first, most_depots);
         depots.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
         let depot = self.soonest_of(&depots)?;
-        let depot = self.in_turn(depot, first, &depots).unwrap_or(depot);
         Some((self.quicker_than(depot, first, &depots).unwrap_or(depot), depots))
-    }
-
-    /// Where a group spans sites, full copies that are as prompt as `soonest` take turns.
-    fn in_turn(&self, soonest: PeerId, first: &Candidate, depots: &Depots) -> Option<PeerId> {
-        let applies = self.nearest_site.is_some() && first.role == Role::Copy;
-        (applies && !self.read.wanted.is_long && countdown_model::trial("turn")).then_some(())?;
-        let limit = self.wait_at_depot(soonest) + MIN_GAIN / 8;
-        let usable = self.candidates().filter(|it| depots.contains(&it.peer) && self.is_usable(it));
-        let is_idle = |it: &PeerId| self.lane(*it).is_none_or(|lane| lane.reads() == 0);
-        let prompt = usable.map(|it| it.peer).filter(is_idle);
-        let prompt = prompt.filter(|it| self.wait_at_depot(*it) <= limit);
-        prompt.min_by_key(|it| self.lane(*it).and_then(|lane| lane.sent_at))
     }
 
     /// The least bad of the peers that answer, for a read that has no [`Self::best`].

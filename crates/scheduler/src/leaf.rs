@@ -128,8 +128,7 @@ impl Leaf {
     }
 
     pub fn is_busy(&self) -> bool {
-        let is_young = countdown_model::trial("young") && self.sent[0] + self.sent[1] < 64;
-        !is_young && self.recent.is_some_and(|(_, reads, was_busy)| was_busy || reads >= BUSY_READS)
+        self.recent.is_some_and(|(_, reads, was_busy)| was_busy || reads >= BUSY_READS)
     }
 
     /// Records a request to `peer`, and gives the peers that the leaf has thereby left. A request

@@ -252,9 +252,6 @@ impl<R> Pool<R> {
 
     /// A block for each connection, if loss has added some.
     pub fn bytes_for_loss(&self, peer: PeerId) -> u64 {
-        if self[peer].is_lossy && countdown_model::trial("ahead") {
-            return 2 * MAX_LOSSY_CONNECTIONS as u64 * MIB;
-        }
         if self[peer].is_lossy { self.up(peer).count() as u64 * MIB } else { 0 }
     }
 
@@ -265,9 +262,6 @@ impl<R> Pool<R> {
         let Some(distance) = peer.site.measured.filter(|it| *it > SITE) else { return true };
         let room = match peer.is_lossy {
             true => MIB / 2,
-            false if countdown_model::trial("short") => {
-                MIB + peer.pace.bytes_in(distance).unwrap_or(0)
-            }
             false => 2 * MIB + peer.pace.bytes_in(2 * distance).unwrap_or(0),
         };
         // Short reads may have the main one to themselves.
