@@ -13,7 +13,7 @@ pub const MIN_HOLDERS: u64 = 4;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
 /// backlogged leaf's window into single units, and the grantors would never catch up.
 pub const MIN_LEFTOVER: u64 = 24;
-/// Committed credit that is kept for reads that wait, if a leaf reads at several peers.
+/// Committed credit that is kept for reads that wait. Spare units come only from the rest.
 const CREDIT_FOR_NEEDS: u64 = 24;
 /// The end of the window that credit never takes. If the leader falls and a peer stays silent, the
 /// leaf carries on with these.
@@ -178,13 +178,11 @@ fn spare(ask: Ask, needed: u64) -> u64 {
     let by_run = ask.most_stocked().saturating_sub(ask.held + needed);
     let wanted = ask.want.saturating_sub(needed).min(by_count).min(by_run);
     // Spare units that wait for the log would hold up every advance to the line behind them.
-    let credit_left = ask.advanceable.map(|it| it.saturating_sub(needed));
-    let by_credit = credit_left.map_or(wanted, |it| it.saturating_sub(CREDIT_FOR_NEEDS));
+    let by_credit =
+        ask.advanceable.map_or(wanted, |it| it.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let most = match (ask.visit, ask.surplus >= AMPLE) {
         (Visit::Side, _) => 0,
         (Visit::Depot, true) => wanted,
-        // The other half is enough for a move. See `journal/hops-of-a-start.md`.
-        (Visit::Depot, false) if ask.share.is_none() => credit_left.map_or(wanted, |it| it / 2),
         (Visit::Depot, false) => by_credit,
         (Visit::Hop, false) if ask.advanceable.is_some() => 0,
         (Visit::Hop, _) => {

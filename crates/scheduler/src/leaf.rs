@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use countdown_model::Refusal;
-use countdown_model::limits::WINDOW;
 
 use crate::admission::{Gate, Growth, Pacer};
 use crate::peer::PeerId;
@@ -14,8 +13,6 @@ use crate::timing::{MAX_QUEUED, MAX_STALL, RETRY};
 
 /// A leaf is busy, and worth several depots, once it makes this many reads in a second.
 const BUSY_READS: u32 = 24;
-/// One of three depots holds this many units. A count that spares fewer is too small to divide.
-const UNITS_TO_DIVIDE: usize = 16;
 /// A leaf that comes back to a peer within this many reads is using several peers at once. That peer
 /// is then kept for twice as many, or each read would wait for a refill.
 const INTERLEAVED_READS: u64 = 4;
@@ -130,11 +127,8 @@ impl Leaf {
         self.hits_in_a_row >= WARM_HITS
     }
 
-    /// A short job is not, since its last units would rest at the wrong depot.
     pub fn is_busy(&self) -> bool {
-        let has_few = |it: &Lane| it.told_depots == 1 && it.units < UNITS_TO_DIVIDE;
-        let is_short = self.sent.iter().sum::<u64>() < WINDOW && self.lanes.iter().all(has_few);
-        !is_short && self.recent.is_some_and(|(_, reads, was_busy)| was_busy || reads >= BUSY_READS)
+        self.recent.is_some_and(|(_, reads, was_busy)| was_busy || reads >= BUSY_READS)
     }
 
     /// Records a request to `peer`, and gives the peers that the leaf has thereby left. A request

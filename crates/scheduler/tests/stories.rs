@@ -407,16 +407,6 @@ fn a_depot_that_is_gone_is_replaced_only_after_half_a_minute() {
 }
 
 #[test]
-fn a_leaf_with_few_units_keeps_to_one_depot_until_it_has_spent_a_window() {
-    let mut reader = Reader::new(3, Role::OnDemand, &[1; 3]);
-    reader.peers.iter_mut().for_each(|it| it.is_dry = true);
-    reader.offer(300, 5);
-    assert_eq!(reader.requests(), [60, 0, 0]);
-    reader.offer(300, 5);
-    assert!(reader.requests().iter().all(|it| *it > 0), "{:?}", reader.requests());
-}
-
-#[test]
 fn a_first_depot_hears_of_the_others_before_they_are_read() {
     for folder in 0..20 {
         let mut reader = Reader::new(3, Role::OnDemand, &[1; 3]);

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use countdown_model::command::Command;
-use countdown_model::{Refusal, Scope};
+use countdown_model::Refusal;
 
 use crate::nearby;
 use crate::world::{IDLE, MS, PAUSED, QUIET, World};
@@ -110,20 +109,6 @@ fn a_new_job_with_a_tight_count_waits_for_no_commit() {
     world.another_leaf(40);
     (0..8).for_each(|turn| bursts(&mut world, turn % 2, 30 * MS, 1));
     assert_eq!(world.results, vec![Ok(2 * MS); 32]);
-}
-
-#[test]
-fn a_short_job_has_units_ready_at_its_mirror_and_moves_without_a_commit() {
-    let mut world = world();
-    let (share, peer) = ("reel".parse().unwrap(), "peer-0".parse().unwrap());
-    world.by_owner(Command::AppointOnDemand { share, peer, scope: Scope::everything() });
-    (0..2).for_each(|peer| bursts(&mut world, peer, 50 * MS, 1));
-    world.results.clear();
-    world.another_leaf(48);
-    bursts(&mut world, 0, 30 * MS, 7);
-    assert!(waited(&world) < 28 / 2, "{:?}", world.results);
-    bursts(&mut world, 1, 30 * MS, 1);
-    assert!(world.results.iter().all(|result| result.as_ref().is_ok_and(|it| *it <= 2 * MS)));
 }
 
 #[test]
