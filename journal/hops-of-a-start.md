@@ -41,7 +41,7 @@ Their median is higher than at 0.7, and they make more refills, because a home w
 | Half, but leaves 8 | 1.09 | 4.2 | 6.7 | 5,200 | 0.70% |
 | Half; three quarters. An earlier series, whose first row had a p99 of 4.2 | 0.99; 0.96 | 6.1; 6.4 | 7.8; 7.9 | 5,100; 4,400 | 1.4%; 2.2% |
 
-These are reads after the first burst. Every step trades the tail for the median, and the tail is the main number, so the rule stays. Its refills now cost the grantors less: 3.4 cores, where they took 4.1.
+These are reads after the first burst. Every step trades the tail for the median, and the tail is the main number, so the rule stays. [A later try](#the-median-again) found why. Its refills now cost the grantors less: 3.4 cores, where they took 4.1.
 
 ## Syncs of 20 ms
 
@@ -77,3 +77,61 @@ We tried to prove that waking idle cores is the cost, by keeping all 32 busy wit
 - **A start is 31 wake-ups and one sync.** Taking off 3 ms needs about half of them gone. The largest single step left is to confirm a following capability's version beside its first read, and not before it: 0.9 ms. It would cost a unit whenever the guess is wrong, and was not built.
 - **A later read of a tight count is two round trips, and a plain server's is one.** So twice plain is the floor itself.
 - **`Client::delegate` is two commits**, as it [confirms the loan](confirming-a-loan.md). It has a p99 of 21.5, which was 23.6 before these changes. Inside `Client::provisionally` the holder's routes and dial can overlap the second.
+
+## The median again
+
+The median of `short-jobs-on-mirrors` was 0.9 in release 0.7, and 1.4 since. `time.md` showed why: a typical read spent 0.5 ms on units, since two reads in three waited for an advance.
+
+Spare units mend that, but made 1.5% of reads wait for the log. **We guessed that the line reported too late** for its credit to be topped up. Earlier reports made it worse, at 2.0%.
+
+The cause was the reader. At its 24th read in a second a leaf turned to three depots. A job of 35 reads thus spread out just when its count could spare about ten units, and half of those rested at the first depot.
+
+The designs are in the commit "Try designs for starts, a lost site and a lossy link". They took turns, three times. The host took 0 to 19 s of processor time from a run.
+
+| Design | p50 | p99 | Later reads, p99 | % that wait for the log | Refills a second |
+|---|---|---|---|---|---|
+| **No spare units** | 1.31, 1.41, 1.60 | 4.2, 4.9, 5.9 | 3.1, 3.5, 4.6 | 0.02 | 7,200 |
+| Any depot takes half of the credit. An earlier series, whose first row had a p99 of 4.4 to 5.0 | 0.96, 1.01, 0.94 | 6.0, 6.1, 6.0 | 5.5, 5.5, 5.6 | 1.6 | 5,100 |
+| That, and it reports after a third of them | 0.91, 0.97, 0.94 | 6.0, 6.3, 6.3 | 5.6, 5.9, 5.9 | 2.0 | 5,800 |
+| Only a sole depot takes half | 1.25, 1.15, 1.44 | 6.3, 5.8, 6.9 | 5.1, 4.9, 5.6 | 0.8 | 6,000 |
+| That, but it leaves 8 | 1.44, 1.22, 1.34 | 6.5, 5.4, 5.6 | 5.1, 3.8, 4.4 | 0.5 | 6,300 |
+| A sole depot takes half, and a leaf keeps to it for 64 reads (`half,young`) | 1.09, 0.99, 1.05 | 5.3, 4.6, 4.9 | 3.6, 3.0, 3.4 | 0.11 | 4,500 |
+
+The last has 0.7's number of refills, and a tail within the first row's range. Plain servers had a p99 of 1.6 to 1.9, so later reads are at about twice plain.
+
+**It was not kept.** Holding every leaf at one depot for 64 reads failed three of the scheduler's tests, two of them of crowds. The commit "Keep units ready at a short job's mirror" holds only a leaf whose last reply showed under 16 units, and passes them. It was played on a busy machine, where no core was idle, and with a second workload:
+
+| Workload, one run each | Build | p50 | Later reads, p99 | % that wait for the log |
+|---|---|---|---|---|
+| Jobs of half a second | 62f7646f | 0.74 | 1.6 | 0.03 |
+| | That commit, three minutes later | 0.94 | 5.0 | 0.53 |
+| Jobs of a second, with a new seed | 62f7646f | 0.64 | 2.0 | 0.13 |
+| | That commit | 0.64 | 3.0 | 0.63 |
+
+So the gain belonged to jobs that end before their 64th read. Longer ones probably spread out late in their count, with spare units at the first depot. The tail is the main number, and the higher median stays.
+
+A reader cannot tell a tight count from a narrow window. If a reply said that the count is tight, the leaf could keep to one depot for as long as that holds. That changes the wire, and was not tried.
+
+## Further designs for a first read
+
+These ran on `short-jobs`, in the same turns. Its slowest 1% spend 3.3 ms on the delegation, 1.9 on routes and 1.0 on units.
+
+| Design | From `delegate`, p99 | Later reads, p99 | Stolen, s | The grantors' cores |
+|---|---|---|---|---|
+| **As it is** | 18.4, 15.1, 12.0 | 6.1, 5.1, 4.0 | 7, 4, 0 | 3.7 |
+| Consensus and one other thread never sleep (`awake`) | 15.1, 28.7, 13.6 | 6.4, 11.8, 6.1 | 7, 60, 2 | 8.0 |
+| Only beacons have a thread of their own (`shared`) | 12.5, 18.9, 10.8 | 4.6, 7.0, 3.7 | 1, 18, 0 | 3.6 |
+
+`awake` took the delegation from 3.3 ms to 1.8, which supports the count of wake-ups above, and slowed every other stage. `shared` gains about 1 ms in the one quiet pair and still misses 10. It would put consensus behind a crowd's handshakes again, so it was not kept.
+
+In the earlier series, a leaf that hops took a third of the credit as spare units (`hop`), with early reports. The median fell from 1.6 to 1.8 ms to 1.2 to 1.3. Later reads' p99 stayed at 3.7 to 4.4, as 44% of reads still waited, and 0.27% waited for the log. It was not kept.
+
+## `run` on an old node
+
+`python3 scripts/bench old-node` at 62f7646f, three times on a quiet host. Each figure is the median of nine starts, with the worst in brackets.
+
+| `run` to a job's first byte, ms | | Target |
+|---|---|---|
+| A new node | 27 (32), 29 (32), 27 (30) | |
+| An old node, beside 32 jobs | 28 (30), 29 (**34**), 26 (28) | 30 |
+| The first job after an upgrade, once | 484, 532, 541 | |

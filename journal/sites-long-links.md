@@ -94,3 +94,19 @@ A copy's requests now name its rate, and the source gives a tenth more than that
 
 Seven of the 21 runs did not end within 75 s, and have no figures: one before, two with no spreading, three spread, and one with the whole time counted.
 So the target of 0.1% held in only three runs, and the copy may be slower for it. Its target of 60% was missed by every design, as pauses of the machine look like a queue. This needs a quiet machine.
+
+On a quiet one [it held](sites.md#the-third-series): no read was late, and the copy had 61 to 63% of the link.
+
+## One slow connection
+
+Without BBR, one run of `cat` in three had 6 MB/s. `ss` showed the cause in one of twelve further runs: for seven seconds, one or two of 8 to 12 connections had anything to send, with 20 to 27 packets in flight.
+
+That connection had had 600 packets in flight before its first loss, and had been given requests to match. They cannot move, and a reader that goes in order stops behind them.
+
+| Design, six runs of four tools | Slowest MB/s | Under 16 | Median |
+|---|---|---|---|
+| **As it is** | 24 | 0 of 24 | 32 |
+| After the sender's word, read 96 MiB ahead (`ahead`) | 12 | 1 | 34 |
+| Before the word, give a connection half as much (`short`) | 14.5 | 1 | 31 |
+
+Both are in the commit "Try designs for starts, a lost site and a lossy link", and neither ends the case. Asking another connection for the same blocks would, at a unit for each.

@@ -135,3 +135,73 @@ We kept the second, on weak evidence: the runs with both show that it does not e
 ### In the fault audit
 
 `scripts/fault-audit --sites` sends the audit's packets through the same router. Its two rounds for sites passed all 35 checks with three grantors under CUBIC, and with five under BBR, on 12,777 and 13,708 served reads. Its other rounds have not been played at a distance.
+
+
+## The third series
+
+fd4c3a65 and 62f7646f ran alternately on 32 cores, three times each, six scenarios at once. The host took under 2 s of processor time from any run. The `restart` scenarios were left out.
+
+| Scenario | Figure | 0.7 | 62f7646f | Target |
+|---|---|---|---|---|
+| `own_mirrors` | % of bytes that cross | 106, 111, 115 | 0.04, 0.04, 0.04 | 1 |
+| `far_cache` | p99 in ms without and with the cache | 3.9 and 694; 4.1 and 676; 4.0 and 647 | 3.5 and 2.6; 3.7 and 3.3; 3.5 and 3.1 | 10% more |
+| `cold_caches` | Times that bytes cross, from the publisher | 5.1, 13, 10 | 1.07, 1.08, 1.07 | 1.3 |
+| | From a full mirror | 14, 27, 22 | 1.19, 1.07, 1.07 | 1.3 |
+| `one_leaf` | % of the limit | 31, 32, 31 | 91, 90, 90 | 85 |
+| `too_fast` | Seconds until 8 windows keep up | It has no windows | 1.9, 1.7, 1.7 | 2 |
+| | The same for 4. The p99 is then under 4 ms | | **3.7, 4.0, 3.5** | 2 |
+| `first_read` | Round trips | 4.2, 4.2, 4.2 | 1.2, 1.2, 1.2 | 2.5 |
+| `far_leader` | Seconds until the lead moves | Not in 12 | 2.5, 3.3, 3.3, with no late read and one move | 30 |
+| `loss` | MB/s, all four tools | 1.3 to 7.5 | 36.5 to 38.1 | 30 |
+| `loss_without_bbr` | `get` | 1.7, 1.8, 5.1 | 36, 36, 35 | Four times |
+| | `cat` | 5.7, 4.6, 3.7 | **6.0**, 32, 29 | |
+| | `run` | 6.5, 4.1, 2.8 | 35, 29, 29 | |
+| | `gateway` | 4.2, 4.6, 4.9 | **16.4**, 32, 34 | |
+| `copy_beside_farm` | % late | 64, 62, 59 | 0, 0, 0 | 0.1 |
+| | The copy's % of the link | 88, 87, 87 | 63, 61, 63 | 60 |
+| `site_cut_off` | % late elsewhere | 0, 0, 0 | 0, 0, 0 | 0.5 |
+| `leader_cut_off` | % late elsewhere | 0.9, one run broke, 15 | **0.6**, 0, **8.9** | 0.5 |
+| Both cuts | Seconds to recover | 0.27 to 0.66 | 0.34 to 0.60 | 1 |
+
+So `far_cache`, `cold_caches`, `one_leaf` and the copy's rate missed in the second series only for its noise. [The slow runs without BBR](sites-long-links.md#one-slow-connection) have their own trace.
+
+### The leader's site, traced
+
+This time each peer printed its lines' units. In a bad run, counted from the cut:
+
+| Seconds | The job's busy depot | Its light depot |
+|---|---|---|
+| 0 | A reserve of 89 | 26 units and no reserve |
+| 0.1 to 0.4 | Checks now take 110 ms, so its allowance of 24 runs dry | It gets the overflow, and is empty at 0.4 |
+| 0.4 | A leader is elected | |
+| 0.7 | Its reserve is empty | 19 reads wait |
+| 0.8 to 0.9 | The first refill | The first refill, with **an allowance of 8** |
+| To 1.6 and later | It works off its backlog | About 30 reads wait, and its checks count as failing for a while |
+
+The leader is now over 100 ms away, so the peer counts as distant, and asks for only 8 units more than it has lately spent. It had spent none.
+
+So the log is away for 0.8 s at this distance, and a reserve has only 0.3 to 1 s left. We guessed that this was all. Even a reserve of two seconds left bad runs, as a light depot has none.
+
+The designs are in the commit "Try designs for starts, a lost site and a lossy link". The first round had 18 scenarios side by side.
+
+| Design, on 62f7646f | Runs of 18 within 0.5% | Mean % late | Worst |
+|---|---|---|---|
+| None | 6 | 4.0 | 16.7 |
+| A distant peer tops its reserve up with 0.6 s left (`early`) | 8 | 2.4 | 11.1 |
+| With 0.75 s left (`earlier`) | 10 | 1.7 | 10.9 |
+| A reserve of two seconds, which would double what a crash forfeits | 12 | 1.5 | 9.6 |
+| `early`, and full copies take turns | 12 | 1.3 | 9.3 |
+| `earlier`, and the same | 6 | 2.9 | 9.4 |
+
+Then "Widen an allowance soon after the window is free again" landed, for another bug. A line that waits behind a narrow allowance now asks again after 100 ms. The second round was on top of that, with heavy stolen time in one of its three parts.
+
+| Design, on 935cd22c | Runs of 9 within 0.5% | Mean % late | Worst |
+|---|---|---|---|
+| **None** | 8 | 0.4 | 2.5 |
+| One of several depots asks for its whole part, however distant (`part`) | 6 | 1.2 | 6.0 |
+| `part`, and a silent grantor gets no checks (`silent`) | 5 | 0.4 | 1.0 |
+| `part` and `early` | 6 | 0.8 | 2.5 |
+| All three | 7 | 0.6 | 3.9 |
+| All three, and turns | 8 | 0.9 | 7.6 |
+
+None beat the code as it was, so none was kept. That other change probably ended the worst case, but the two rounds were not alternate, and nine runs are few. The target is still missed now and then. What is left is the light depot's wait for the election. A reserve sized by the leaf's reads, and not the line's, would be the next design.
