@@ -18,7 +18,7 @@ These are **not alternate runs**, so only large differences mean anything. Each 
 | From `delegate` to a first file at 40 ms, by `cat`, ms | 400 | **443, 500, 501** |
 | The same by `get` | 445 | 494, 504, 500 |
 
-None of these was traced. The homes were on a disk, and [the device's shared cache](one-cache-for-a-device.md) is new since 0.6. `delegate` now [confirms its loan](confirming-a-loan.md), which is one more long round trip.
+None of these was traced. The gateway's small files seem to date from 0.7: on a busy machine that release took 6.9 and 8.0 s, and 62f7646f 6.4 and 9.6, with homes on a disk and then in memory. `delegate` now [confirms its loan](confirming-a-loan.md), which is one more long round trip.
 
 ## Figures that left the manual
 
@@ -31,3 +31,4 @@ They were from earlier releases, and were not measured again.
 | 2,000 jobs each deliver 24 frames of 100 KiB | 20 to 22 s |
 | `put` of one file among a thousand, and among a million | 36 and 61 ms |
 | 1,000 peers ask for 100,000 refills a second | 13 to 35 ms at p99 |
+| A grantor with 1 M live capabilities and 3 M to 7 M that have ended | 2.2 GiB at a follower, 2.6 at the leader, 0.6 to 1.1 of disk, and a restart of 3 to 5 s |
