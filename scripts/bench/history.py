@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `log`, `diff` and `put` in a share of a million files and 100,000 versions, and checks them.
+"""Times and checks `log`, `diff` and `put` in a share of a million files and 100,000 versions.
 
     cargo build --release --workspace --bins --example fill-history
     TMPDIR=/dev/shm python3 scripts/bench history target/release
