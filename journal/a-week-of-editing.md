@@ -45,6 +45,6 @@ Reverting with no pin at all would have been shorter, but a prune could then tak
 
 ## Wrong guesses
 
-Seed 2 of `random_show::promises` is refused a `share --allow-exposure`, and a restore was blamed. Five replays with a restore or a rename, but no rename during the exclude, all passed. The refusal needs no restore: while `*.mov` was excluded, another folder renamed its copy of the file and shared. That [counts as a deletion](../docs/publishing.md#old-copies), so the question is the manual's, and the test's oracle lacks the case.
+Seed 2 of `random_show::promises` is refused a `share --allow-exposure`, and a restore was blamed. Five replays with a restore or a rename, but no rename during the exclude, all passed. The refusal needs no restore: while `*.mov` was excluded, another folder renamed its copy of the file and shared. That [counts as a deletion](../docs/publishing.md#old-copies), so the question is the manual's, and the test's oracle lacked the case.
 
 The server's copy after a revert looked like a copy of the whole show, because the show had only 30 MiB.

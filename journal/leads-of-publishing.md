@@ -32,7 +32,8 @@ The stricter oracles found no fault. Seeds beyond the two that CI plays failed f
 | Test and seeds played | Failure | Result |
 |---|---|---|
 | `folders`, 0 to 11 | Seeds 7 and 9: a holder's `get --replace` leaves a file that the folder has published, and exits with 2 | The manual says so. A kill's timing could lead any seed there, so the oracle now allows it for just such a file |
+| The same | Seed 7, later: a holder's whole `get --replace` exits with 2, as the folder had deleted a file whose name the share has again | A holder cannot tell that its version is the newer. The manual had lost that sentence, and has it again. The oracle allows it for just such a path |
 | The same | Seed 10, 2 of 2: after a second restore from one backup, `share` refuses a file that an owner had deleted and put back | Not traced. The numbers of two lost histories may be compared. Nothing is published, and the error names `--allow-revert` |
-| `promises`, 0 to 5 | Seed 2: the copy renames an excluded file, and the main folder may not bring back the old name | No bug by the manual, from reading the log. The oracle does not know it |
+| `promises`, 0 to 5 | Seed 2: the copy renames an excluded file, and the main folder may not bring back the old name | No bug by the manual. The oracle now allows a refusal that names only such old names, and the main folder deletes those |
 | The same | Seed 3: a task writes the same bytes again where the main folder's `--delete-unseen` had deleted them | The same |
 | `owners` with a job, 0 to 7, and the jobs' table, 0 to 25 | None | |

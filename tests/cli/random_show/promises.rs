@@ -203,8 +203,26 @@ impl<'a> Studio<'a> {
             "main",
             if self.ignores_movies { IGNORE_MOVIES } else { "rm .countdownignore" },
         );
-        self.ok("main", if self.ignores_movies { " --wait" } else { " --wait --allow-exposure" });
+        if self.ignores_movies {
+            self.ok("main", " --wait");
+        } else {
+            self.expose_movies();
+        }
         self.confirmed.retain(|_, path| !path.ends_with("mov"));
+    }
+
+    /// The copy may have renamed a movie that was left out. The main folder then gives up the old name.
+    fn expose_movies(&self) {
+        loop {
+            let ran = self.share("main", " --wait --allow-exposure");
+            if ran.code == 0 {
+                return;
+            }
+            for path in self.refused_old_names(&ran) {
+                assert!(path.ends_with("mov"), "ordinary work is refused: {ran:?}");
+                self.change("main", &format!("rm {path}"));
+            }
+        }
     }
 
     fn deliver(&mut self) {
@@ -226,6 +244,13 @@ impl<'a> Studio<'a> {
         if ran.code == 0 {
             return self.start_again("");
         }
+        self.refused_old_names(&ran);
+        self.start_again(" --allow-revert");
+    }
+
+    /// The paths for which the main folder was refused. Each must be an old name that it still has.
+    #[track_caller]
+    fn refused_old_names<'b>(&self, ran: &'b Ran) -> Vec<&'b str> {
         let undone = ran.stderr.split_once("undo changes to ").map_or("", |it| it.1);
         let named =
             Vec::from_iter(undone.split('`').skip(1).step_by(2).take_while(|it| *it != "reel"));
@@ -236,7 +261,7 @@ impl<'a> Studio<'a> {
             ran.code == 2 && !named.is_empty() && named.iter().all(is_an_old_name),
             "ordinary work is refused: {ran:?}"
         );
-        self.start_again(" --allow-revert");
+        named
     }
 
     /// The owner has asked for a share that is just the main folder.

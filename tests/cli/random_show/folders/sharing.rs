@@ -253,7 +253,14 @@ impl Project<'_> {
                 && ran.stderr.contains(&format!("`{path}` was published from"))
         };
         let spares_work = device != owner && self.folders[name].1.files.iter().any(may_be_later);
-        let is_excused = (ran.code == 2 && (option == " --delete" || spares_work))
+        // So may a deletion.
+        let may_come_back = |path: &String| {
+            self.history.may_have_deleted(&self.folders[name].1, path)
+                && ran.stderr.contains(&format!("has deleted, such as `{path}`"))
+        };
+        let spares_deletion = device != owner && part.is_none() && newest.keys().any(may_come_back);
+        let is_excused = (ran.code == 2
+            && (option == " --delete" || spares_work || spares_deletion))
             || (ran.code > 5 && !is_served);
         assert!(ran.code == 0 || is_excused, "{ran:?}");
         self.cluster.admin().ok(&format!("revoke {cap}"));

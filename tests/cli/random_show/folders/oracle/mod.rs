@@ -115,6 +115,14 @@ impl History {
         !self.lost(folder, Some(part)).is_empty()
     }
 
+    /// Whether the folder may be a main one that has seen the deletion of `path`, and still lacks it.
+    pub fn may_have_deleted(&self, folder: &Folder, path: &str) -> bool {
+        let is_a_deletion = |at: &usize| *at > 0 && self.states[path][*at].is_none();
+        folder.may_be_main
+            && folder.state(path).is_none()
+            && folder.seen(path).iter().any(is_a_deletion)
+    }
+
     /// Whether the folder surely has a record of some file.
     pub fn has_base(&self, folder: &Folder) -> bool {
         folder
