@@ -16,7 +16,9 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
-use self::model::{Changes, Due, File, Files, Share, changed, differences, files_in, is_below};
+use self::model::{
+    Changes, Due, File, Files, Share, changed, differences, files_in, folders_in, is_below,
+};
 use super::*;
 use crate::common::{Process, Ran, copy_folder, eventually};
 
@@ -46,6 +48,7 @@ struct Artist {
     cap: String,
     /// What the copy last had of the share.
     base: Files,
+    base_folders: BTreeSet<String>,
     /// The files that it had moved or deleted when an update showed that the share had lost them too.
     lost: BTreeSet<String>,
     backup: Files,
@@ -161,6 +164,15 @@ impl<'a> History<'a> {
         files_in(&self.cluster.path(&self.artists[at].name))
     }
 
+    fn folders_of(&self, at: usize) -> BTreeSet<String> {
+        folders_in(&self.cluster.path(&self.artists[at].name))
+    }
+
+    /// As the last reader has found them.
+    fn shared_folders(&self) -> BTreeSet<String> {
+        folders_in(&self.cluster.path("read"))
+    }
+
     fn new_path(&mut self) -> String {
         format!("a/{}", NAMES.choose(&mut self.random).unwrap())
     }
@@ -232,13 +244,17 @@ impl<'a> History<'a> {
         if is_published {
             assert!(!matches!(due, Due::Refusal(_)), "it undid someone's work");
             self.share.publish(&name, &changes);
+            self.artists[at].base_folders = self.folders_of(at);
             let artist = &mut self.artists[at];
             artist.is_unsettled |= ran.is_none() && !artist.lost.is_empty();
             (artist.base, artist.lost) = (files.clone(), BTreeSet::new());
         } else if let Some(ran) = &ran {
             // The model has no empty folders, and an owner's share can leave the receiver's folder any shape.
             let is_in_the_way = ran.stderr.contains("a folder or a link is at");
-            let may_refuse = due != Due::Success || self.artists[at].is_unsettled || is_in_the_way;
+            let may_refuse = due != Due::Success
+                || self.artists[at].is_unsettled
+                || is_in_the_way
+                || self.names_a_folders_conflict(at, &ran.stderr);
             assert!(ran.code == 2 && may_refuse, "ordinary work was refused");
         } else {
             // What the share had already may or may not count as submitted.
@@ -248,6 +264,17 @@ impl<'a> History<'a> {
         assert_eq!(self.copy_of(at), files, "it changed the artist's files");
         self.require_share();
         is_published || ran.is_none()
+    }
+
+    /// Whether `error` names a folder that the artist has made or deleted, where the share now has a file.
+    fn names_a_folders_conflict(&self, at: usize, error: &str) -> bool {
+        let folders = self.folders_of(at);
+        let mut changed = folders.symmetric_difference(&self.artists[at].base_folders);
+        changed.any(|path| {
+            let is_anothers =
+                self.share.files.contains_key(path) && !self.artists[at].base.contains_key(path);
+            is_anothers && error.contains(&format!("`{path}` since this folder was fetched"))
+        })
     }
 
     /// A killed delivery may yet be committed. This asks in its place, and leaves its home as the kill did.
@@ -263,7 +290,12 @@ impl<'a> History<'a> {
 
     fn update(&mut self, at: usize) {
         let (name, before) = (self.artists[at].name.clone(), self.copy_of(at));
+        let folders_before = self.folders_of(at);
         let ran = self.run_or_kill(&name, &format!("get reel {name} --delete"));
+        let (folders, shared_folders) = (self.folders_of(at), self.shared_folders());
+        let base_folders = &mut self.artists[at].base_folders;
+        base_folders.retain(|it| folders.contains(it) || !folders_before.contains(it));
+        base_folders.extend(folders.intersection(&shared_folders).cloned());
         let (after, artist, shared) = (self.copy_of(at), &mut self.artists[at], &self.share.files);
         let is_unsent = |(path, file): &(&String, &File)| {
             artist.base.get(*path).is_none_or(|it| it.text != file.text)
@@ -305,16 +337,17 @@ impl<'a> History<'a> {
         differing.retain(|_, it| it.is_some());
         differing.keys().for_each(|it| fs::remove_file(top.join(it)).unwrap());
         fs::create_dir_all(top.join("a")).unwrap();
-        self.cluster
-            .command("find")
-            .arg(top.join("a"))
-            .args(["-mindepth", "1", "-type", "d", "-empty", "-delete"])
-            .status()
-            .unwrap();
+        // An empty folder is work too, also if it has come with a killed download's hidden file.
+        for folder in folders_in(&top.join("a")).iter().rev().map(|it| top.join("a").join(it)) {
+            if files_in(&folder).is_empty() {
+                fs::remove_dir_all(folder).unwrap();
+            }
+        }
         assert_eq!(self.run(&name, &format!("get reel {name} --delete")).code, 0);
         assert_eq!(self.copy_of(at), self.share.files);
         assert_eq!(self.cluster.device(&name).ok(&format!("submit {name}")), "nothing has changed");
         (self.artists[at].base, self.artists[at].is_unsettled) = (self.share.files.clone(), false);
+        self.artists[at].base_folders = self.folders_of(at);
         self.artists[at].lost.clear();
     }
 
@@ -337,7 +370,8 @@ impl<'a> History<'a> {
         {
             return;
         }
-        let is_current = received.get(&path) == self.share.files.get(&path);
+        let is_current = received.get(&path) == self.share.files.get(&path)
+            && !self.shared_folders().contains(&path);
         let (owner, folder, leave) = match is_current && self.random.random_bool(0.5) {
             true => ("admin", "reel".into(), ""),
             false => ("peer-1", format!("task-{}", self.saves), " --allow-revert"),

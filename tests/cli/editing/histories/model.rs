@@ -53,6 +53,20 @@ pub fn files_in(top: &Path) -> Files {
     files
 }
 
+/// All below `top`, empty or not.
+pub fn folders_in(top: &Path) -> BTreeSet<String> {
+    let (mut all, mut waiting) = (BTreeSet::new(), vec![top.to_owned()]);
+    while let Some(folder) = waiting.pop() {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            if entry.file_name() != ".countdown" && entry.file_type().unwrap().is_dir() {
+                all.insert(entry.path().strip_prefix(top).unwrap().to_str().unwrap().into());
+                waiting.push(entry.path());
+            }
+        }
+    }
+    all
+}
+
 pub fn differences(from: &Files, to: &Files) -> Changes {
     let differing = from.keys().chain(to.keys()).filter(|it| from.get(*it) != to.get(*it));
     differing.map(|it| (it.clone(), to.get(it).cloned())).collect()
