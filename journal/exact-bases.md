@@ -79,11 +79,16 @@ A later sweep of 134 seeds with kills, on a crowded machine, lost no file and un
 
 | Seeds | What happened | Cause |
 |---|---|---|
-| 10, 243 | A conflict at a path that the model has no change for | By the logs, an empty folder, which the model lacks. Both fail without the later fixes too |
-| 48, 201 | An emptied folder is in the way of `get`, or is submitted as new | Probably a killed download's working file, in a folder that the artist has moved |
-| 204, 281, 290 | The receiver's folder differs from the share at a folder's name | 204 and 281 passed once that folder could catch up. 290 still fails, as it did before |
-| 248 | The receiver's owner shares a new file, and is told of a conflict | Not traced. It repeats |
-| 19 | `submit` exits with 6, as another delivery "is not finished", after two killed ones | Not traced. It did not repeat |
+| 10, 243 | A conflict at a path that the model has no change for | The model's. In 243 the artist had deleted an empty folder, which a colleague had made a file. It now knows which folders a copy has had. 10 looked the same, and did not repeat |
+| 48, 201, and later 110 | An emptied folder is in the way of `get`, or is submitted as new | The test's. In 110 the artist had moved a folder with a killed download's working file, and the test's way out left that folder as not empty. So it was her own new folder. The other two did not repeat |
+| 204, 281 | The receiver's folder differs from the share at a folder's name | They passed once that folder could catch up |
+| 290 | The same | [A bug](bugs/deletion-leaves-a-folder-in-the-record.md), so it still fails |
+| 248 | The receiver's owner shares a new file, and is told of a conflict | The model's. A `revert` had put an empty folder there |
+| 19 | `submit` exits with 6, as another delivery "is not finished", after two killed ones | A bug that [catching up](a-folder-that-is-behind.md) had mended in passing |
+
+To play those seeds again showed little, as the kills fell elsewhere. What worked was to take each kill's outcome from the log, force it to be *at once* or *after the end*, and print all three trees after each command. 248 and 290 then repeated exactly. 110 needed one `get` that was killed midway, and came back in one play of five.
+
+Seed 19 was first blamed on a lock that a killed writer's session still held, but 185 rounds of two kills and a repeat met none. The kills had only left a file staged, and a refusal does that too. Such a file gets no first look. The commit then paid for new folders before it asked the share, found in its turn that one was unpaid, and told the writer to try again, for ever. `a_refused_edit_in_another_owners_new_folder_can_be_sent_again` plays it.
 
 ## Old bytes
 

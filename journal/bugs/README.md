@@ -112,6 +112,7 @@ Those are model-labelled.
 ### Writes
 
 - [`submit` brings back old bytes once the group has dropped their trace](another-owners-trace-is-dropped.md)
+- [A delivered deletion records a folder that the receiver lacks](deletion-leaves-a-folder-in-the-record.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
 - [A backup that lacks a colleague's new file can pass for its deletion](undated-backup-passes-for-a-deletion.md)

@@ -160,6 +160,25 @@ fn what_another_owner_has_deleted_gives_way_to_any_kind() {
     assert_same_folders(&cluster.path("ana"), &cluster.path("reel"));
 }
 
+/// The file is staged already, so only the commit finds out that its folder must be paid for.
+#[test]
+fn a_refused_edit_in_another_owners_new_folder_can_be_sent_again() {
+    let (cluster, edit) = (with_a_second_owner(), "plates/take/f");
+    write(cluster.path("lap").join(edit), "theirs");
+    cluster.device("peer-1").ok("share lap --name reel");
+    let ana = cluster.agent(1);
+    cluster.admin().ok("grant reel --to agent-1 --edit --reads 1k --writes 100");
+    ana.ok("get reel ana --delete");
+    write(cluster.path("reel/x"), "the owner's");
+    cluster.admin().ok("share reel --name reel");
+    [edit, "x"].iter().for_each(|it| write(cluster.path("ana").join(it), "hers"));
+
+    ana.refused(2, "submit ana");
+    assert_eq!(kept(&cluster.path("reel"), "staged").len(), 1);
+    ana.ok("submit ana/plates");
+    assert_eq!(text(&cluster, &format!("reel/{edit}")), "hers");
+}
+
 #[test]
 fn a_file_that_has_left_by_an_exclude_is_not_taken_for_deleted() {
     let cluster = with_a_second_owner();
