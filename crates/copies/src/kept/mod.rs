@@ -147,7 +147,7 @@ impl KeptCopy {
         Self { spared: Some(Arc::new(find)), ..self }
     }
 
-    /// Keeps the record that [`Remote::base_record`] gave, so that the copy can be edited and shared.
+    /// Keeps the record that `Remote::base_record` gave, so that the copy can be edited and shared.
     pub fn recording(self, base: Option<BaseRecord>) -> Self {
         Self { base, ..self }
     }
