@@ -40,7 +40,7 @@ A request waited 113 µs before it left. The connection's task yields so that ot
 
 **Further connections were not kept.** They give the mount 16% more, the gateway 2% and the library 35%. But they cost the peer 14 to 29% more for each read, as its batches shrink, and a farm is short of peers before it is short of readers. A rule for when a peer has time to spare would be needed first.
 
-**So the gateway has 2.1 times its rate in 0.7, and the mount only 1.5.** What stands in the mount's way is the kernel's read-ahead. The peer sends 2.4 bytes for each wanted one on Linux 6.18, and 2.0 on 7.3, where whole blocks are under 2% of the first 18,000 replies' bytes.
+**So in this trial the gateway had 2.1 times its rate in 0.7, and the mount only 1.5.** [The last runs](#the-whole-table) gave less. We blamed the kernel's read-ahead. The peer sends 2.4 bytes for each wanted one on Linux 6.18, and 2.0 on 7.3, where whole blocks are under 2% of the first 18,000 replies' bytes.
 
 `scripts/bench node` then timed the final code on another such machine, over a link between namespaces. The mount gave 11,337 reads a second (11,158 to 11,365), and 0.7 gave 5,902 (3,402 to 8,119). That is 1.9 times, but only 1.4 times 0.7's best run. A time limit cut that call off before the gateway and `get`, so their figures here are those of the switches.
 
@@ -74,7 +74,7 @@ The disk stood idle while a group was named. Once it does not, all designs are a
 
 ## Second designs
 
-The switches are in the commit "Try other threads, allocators, read-ahead and caches for scattered reads". The rows took turns in three rounds. **The first round was up to a fifth slower, and the gateway's second was for its first rows**, so a small gain in rate proves nothing. Processor time and bytes are steadier.
+The switches are in the commit "Try other threads, allocators, read-ahead and caches for scattered reads". The rows took turns in three rounds. **The first round was up to a fifth slower, and so was the gateway's third in its first two rows**, so a small gain in rate proves nothing. Processor time and bytes are steadier.
 
 ### The gateway
 
@@ -115,7 +115,7 @@ With direct I/O the kernel asks for exact ranges, and the mount still fetched 1.
 
 Fewer bytes did not raise the rate. Every design with one connection ends near 15,000, where the peer's one task has 66 µs for each read. A stream of 4 KiB reads fell from 802 MB/s to 462 with the shorter read-ahead, and to 99 with direct I/O, so neither was kept.
 
-A read's state had 17 KB, mostly room for a rare look-up and second copies of futures. Boxing the look-up took it to 12.7 KB, and a read from 249 µs to 218 at a load of 200. The copies then went too.
+A read's state had 17 KB, mostly room for a rare look-up and second copies of futures. Boxing the look-up took it to 12.7 KB, and a read from 249 µs to 218 at a load of 200. Without the copies it has under 8 KiB.
 
 ### `find -ls`
 
@@ -133,6 +133,25 @@ A listing hashed about ten keys for each name, and built its path twice. It now 
 | One worker in every process | | 72 | 295 |
 
 The last four rows had 17 s stolen by the host. We had guessed that a miss pays for its write, but without the write it costs no less. It pays for changing threads: the mirror sleeps 3.6 times for each miss, and 0.6 times on one worker. One worker cannot serve a farm. A worker for each core that shares no task, each with its own connections to the source, should get that gain, and was not built.
+
+## The whole table
+
+`scripts/bench node` timed 96b59472 and fd4c3a65 in turn, three times each, over a link between namespaces.
+
+| | Release 0.7 | Now | The goal | Met |
+|---|---|---|---|---|
+| The mount, reads a second | 10,427 (10,051 to 10,750) | 12,707 (12,166 to 12,758) | Twice | No: 1.2 times |
+| The gateway | 8,135 (7,763 to 8,152) | 13,239 (13,160 to 13,699) | Twice | No: 1.6 times |
+| Python | 1,757 (1,626 to 1,766) | 4,271 (4,187 to 4,374) | Twice | Yes |
+| Bytes for each wanted one: the mount | 3.24 | 1.94 | 1.2 | No |
+| The gateway; Python | 1.68; 3.24 | 1.15; 1.18 | 1.2 | Yes |
+| 32 jobs: times the bytes; MiB | 32.1; 7,842 | 1.05; 772 (770 to 791) | 1.2; 1,024 | Yes |
+| `get` of 100,000 files, s | 12.34 (12.18 to 12.63) | 9.72 (9.59 to 9.74) | rsync's 9.98 (9.07 to 10.42), timed afterwards | Yes |
+| `find -ls`, s | 1.52 (1.44 to 1.58) | 1.46 (1.43 to 1.54) | 1.5, where 0.7 took 3.6 on a busy machine | Two runs of three, but no gain beyond the noise |
+
+A first pair warmed the machine. In it 0.7's mount gave 4,220, and the new one 12,432. **Earlier sets had such runs of 0.7 too, so their ratios of 1.5 and 1.9 were too high.** The likely cause is memory that the virtual machine has never touched.
+
+SeaweedFS was not timed beside these. It gave 4,600 on six cores of a busy machine, and neither tool has four times that. The library and the mirror miss their goals too, and are [as in 0.7](#the-library-and-a-mirror).
 
 ## Real tools
 
