@@ -18,7 +18,53 @@ These are **not alternate runs**, so only large differences mean anything. Each 
 | From `delegate` to a first file at 40 ms, by `cat`, ms | 400 | **443, 500, 501** |
 | The same by `get` | 445 | 494, 504, 500 |
 
-None of these was traced. The gateway's small files seem to date from 0.7: on a busy machine that release took 6.9 and 8.0 s, and 62f7646f 6.4 and 9.6, with homes on a disk and then in memory. `delegate` now [confirms its loan](confirming-a-loan.md), which is one more long round trip.
+The two largest gaps are traced below, and neither is mended. `delegate` now [confirms its loan](confirming-a-loan.md), which is one more long round trip.
+
+## The gateway syncs once for each file
+
+The gateway makes a row of [its record](one-record-of-what-was-sent.md) durable before it first sends a content. curl asks for one file at a time, so it waits for every sync. Python's requests are not recorded, and a mount has no such record.
+
+Release 0.6 recorded a listed folder's small files in advance, 256 with one sync. "Keep every download and playback in one version" deleted that for 0.7, and its cost was not timed.
+
+`strace -c` counted the gateway's calls while curl read 2,000 of the files, after it had listed their folders.
+
+| | `fdatasync` | `fsync` | All calls |
+|---|---|---|---|
+| Release 0.7 | 2,000 | 256 | 85,276 |
+| Now | 2,000 | 256 | 110,364 |
+| Now, the same files again | 0 | 0 | 54,969 |
+
+A file costs one unit, and so does a folder. All 10,000 were then read on four cores of a machine with a load of over 200, three times in turn. The disk is ext4, and was busy too.
+
+| | Seconds | The gateway's processor time, s |
+|---|---|---|
+| As it is | 28.8, 30.1, 25.6 | 6.8, 6.5, 7.1 |
+| With `fdatasync` made to do nothing, by `LD_PRELOAD` | 5.3, 6.0, 5.0 | 2.4, 3.0, 2.5 |
+| A loop that only appends and syncs 10,000 rows | 12.6, 11.3, 16.2 | |
+| With the home on tmpfs, one run | 4.2 | 2.3 |
+
+An earlier pair of single runs had pointed away from the disk. On a busy machine 0.7 took 6.9 s with its home on a disk and 8.0 in memory, and 62f7646f took 6.4 and 9.6. That was not seen again.
+
+Each way to save the sync changes what the record promises, or its format. These were judged by argument, and not built.
+
+| Option | Why not |
+|---|---|
+| Record a listed folder in advance again | The record now judges every tool, for good. Once a file changed, bare ranges of it would be refused although it was never sent. Such a row would also account for a part from another device, and let it be resumed |
+| Sync after the reply, or not for small files | After a power cut a reader could have a part that the record lacks, and join two versions |
+| One sync for the requests that wait together | curl has only one |
+| One durable row for a folder, which says that its files' rows may be missing, and is withdrawn once they are synced | It seems sound, and costs refusals only after a crash. It needs a new kind of row, which release 0.7 would not heed, and tests with power cuts. Try this next |
+
+## A mount writes a stream to the device's cache
+
+This dates from [the device's cache](one-cache-for-a-device.md), whose entry saw no loss of time. `dd` read one file of 2 GiB four times from each, on the same four busy cores. The first two rows took turns.
+
+| | The mount's processor time, s | `write` calls | Written, GiB | MB/s |
+|---|---|---|---|---|
+| Release 0.7 | 2.1 to 2.5 | 5,000 | 2 | 407 to 480 |
+| Now | 4.1 to 5.1 | 19,000 | 4 | 257 to 318 |
+| Now, with `--disk-cache 0` | 2.3 to 2.4 | 5,100 | 2 | 360 to 536 |
+
+So the cache doubles the processor time of a stream that is read once. A fifth run, under `perf`, took 9.3 s of it, of which the kernel spent 40% to clear new pages. A mount cannot know whether another job will want the file.
 
 ## Figures that left the manual
 
