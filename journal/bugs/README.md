@@ -112,7 +112,6 @@ Those are model-labelled.
 ### Writes
 
 - [`submit` brings back old bytes once the group has dropped their trace](another-owners-trace-is-dropped.md)
-- [A delivered deletion records a folder that the receiver lacks](deletion-leaves-a-folder-in-the-record.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
 - [A backup that lacks a colleague's new file can pass for its deletion](undated-backup-passes-for-a-deletion.md)
@@ -1219,6 +1218,7 @@ Those are model-labelled.
 - [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [After an update that was cut off, `submit` brought back a deleted file](cut-off-update-submits-a-deleted-file.md)
 - [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
+- [A delivered deletion records a folder that the receiver lacks](deletion-leaves-a-folder-in-the-record.md)
 - [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
 - [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)

@@ -1,6 +1,6 @@
 # A delivered deletion records a folder that the receiver lacks
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,16 @@ A second owner shares a new folder, and an artist deletes its last file. The rec
 
 The delivery's overlay shows the missing folders above each of its paths as yet to be made, so the record gets them. A write then makes them on the disk. The deletion of a file that is not there has no step, and makes none. So the owner seems to have deleted them.
 
-## Earlier attempts
+## Fix
 
-None was built. Such a deletion needs a step that makes its folder, unless the same delivery deletes or replaces that. To make the folder while catching up would leave it as the owner's new work if the delivery is then refused.
+If the share has the deleted path and the disk lacks its folder, the deletion gets a step that makes the folders above it, after the commit. It gets none if the same delivery deletes or replaces one of them. No other step is a deletion with nothing to replace, so the log needs no new field.
+
+Two narrow cases are left, both seen only by reading. A disk that refuses the folder behaves as before, since an error would hold up the deletion for ever. After a kill the folders are made but not recorded, so an empty one can come back if another owner deletes it before the receiver's next `share`.
+
+## Weighed and dropped
+
+To make the folder while catching up would leave it as the owner's new work if the delivery is then refused.
 
 ## Test
 
-`scripts/known-bugs/writes/deletion-leaves-a-folder-in-the-record.py` is expected to fail.
+`a_deletion_in_another_owners_new_folder_leaves_that_folder_shared` in `tests/cli/writes/behind.rs`.

@@ -45,6 +45,11 @@ pub struct Step {
 }
 
 impl Step {
+    /// Whether it deletes what the folder never had. All that is left to do is to make the folders above.
+    pub fn only_makes_folders(&self) -> bool {
+        self.action == Action::Delete && self.replaces.is_none() && !self.removes_folder
+    }
+
     /// Whether a version that has `found` at the path is as this step leaves it.
     pub fn has_led_to(&self, found: Option<Found>) -> bool {
         match (self.action, found) {

@@ -24,6 +24,10 @@ pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
         _ if step.removes_folder && !remove_folder(&Spot::find(&store.layout, &step.path)?)? => {
             Ok(false)
         }
+        _ if step.only_makes_folders() => {
+            // A disk that refuses such a folder must not hold up the deletion for ever.
+            Ok(Spot::reach(&store.layout, &step.path).map_or(true, |it| it.seen().is_none()))
+        }
         Action::Write(_) => place_file(store, step),
         Action::MakeFolder => {
             let mut spot = Spot::reach(&store.layout, &step.path)?;

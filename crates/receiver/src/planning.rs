@@ -200,6 +200,9 @@ fn plan_one(
         }
         claims.add(path.path(), *source == Overlaid::AsItIs);
     }
+    let implied = plan.wanted.iter().filter(|it| it.is_implied).map(|it| it.path.path());
+    let implied = HashSet::<_>::from_iter(implied);
+    plan.steps.retain(|(it, _)| !(it.only_makes_folders() && implied.contains(it.path.path())));
     claims.new_names.append(new_names);
     Ok(Some(plan))
 }
@@ -274,8 +277,14 @@ impl Plan {
                 Overlaid::Deleted
             }
         };
+        // The record gets the folders above a deleted path. If the disk lacked them, they would pass for deleted.
+        let lacks_folders = action == Action::Delete
+            && judged.shared.is_some_and(|it| it != Found::Nothing)
+            && !spot.is_last;
         if *verdict != Verdict::Repeat {
             spot.require_leave_to_rename()?;
+        }
+        if *verdict != Verdict::Repeat || lacks_folders {
             let kept = || replaced_name(path.path(), store.group, &store.area.share);
             let removes_folder = judged.found == Found::Folder;
             let step = Step {

@@ -180,6 +180,31 @@ fn a_refused_edit_in_another_owners_new_folder_can_be_sent_again() {
 }
 
 #[test]
+fn a_deletion_in_another_owners_new_folder_leaves_that_folder_shared() {
+    let cluster = with_a_second_owner();
+    for path in ["emptied/deep/f", "above/gone/f", "gone/deep/f", "replaced/f"] {
+        write(cluster.path("lap").join(path), path);
+    }
+    cluster.device("peer-1").ok("share lap --name reel");
+    let (ana, at) = (cluster.agent(1), |path| cluster.path("ana").join(path));
+    cluster.admin().ok("grant reel --to agent-1 --edit --reads 1k --writes 100");
+    ana.ok("get reel ana --delete");
+    fs::remove_file(at("emptied/deep/f")).unwrap();
+    for folder in ["above/gone", "gone", "replaced"] {
+        fs::remove_dir_all(at(folder)).unwrap();
+    }
+    write(at("replaced"), "hers");
+
+    ana.ok("submit ana --delete");
+    assert_current(&cluster);
+    assert_same_folders(&cluster.path("ana"), &cluster.path("reel"));
+    fs::remove_dir(at("emptied/deep")).unwrap();
+    write(at("emptied/deep"), "hers");
+    ana.ok("submit ana --delete");
+    assert_eq!(text(&cluster, "reel/emptied/deep"), "hers");
+}
+
+#[test]
 fn a_file_that_has_left_by_an_exclude_is_not_taken_for_deleted() {
     let cluster = with_a_second_owner();
     let laptop = cluster.device("peer-1");
