@@ -82,13 +82,29 @@ A later sweep of 134 seeds with kills, on a crowded machine, lost no file and un
 | 10, 243 | A conflict at a path that the model has no change for | The model's. In 243 the artist had deleted an empty folder, which a colleague had made a file. It now knows which folders a copy has had. 10 looked the same, and did not repeat |
 | 48, 201, and later 110 | An emptied folder is in the way of `get`, or is submitted as new | The test's. In 110 the artist had moved a folder with a killed download's working file, and the test's way out left that folder as not empty. So it was her own new folder. The other two did not repeat |
 | 204, 281 | The receiver's folder differs from the share at a folder's name | They passed once that folder could catch up |
-| 290 | The same | [A bug](bugs/deletion-leaves-a-folder-in-the-record.md), so it still fails |
+| 290 | The same | [A bug](bugs/deletion-leaves-a-folder-in-the-record.md), now fixed |
 | 248 | The receiver's owner shares a new file, and is told of a conflict | The model's. A `revert` had put an empty folder there |
 | 19 | `submit` exits with 6, as another delivery "is not finished", after two killed ones | A bug that [catching up](a-folder-that-is-behind.md) had mended in passing |
 
 To play those seeds again showed little, as the kills fell elsewhere. What worked was to take each kill's outcome from the log, force it to be *at once* or *after the end*, and print all three trees after each command. 248 and 290 then repeated exactly. 110 needed one `get` that was killed midway, and came back in one play of five.
 
 Seed 19 was first blamed on a lock that a killed writer's session still held, but 185 rounds of two kills and a repeat met none. The kills had only left a file staged, and a refusal does that too. Such a file gets no first look. The commit then paid for new folders before it asked the share, found in its turn that one was unpaid, and told the writer to try again, for ever. `a_refused_edit_in_another_owners_new_folder_can_be_sent_again` plays it.
+
+### A second reading of the oracles
+
+Five changes made the oracles accept more. A reader who wrote none of them compared each with the manual and the code. Each excuses a refusal or changes what the test does next. None touches the checks for lost, returned or undone files.
+
+| Change | Verdict |
+|---|---|
+| `histories`: a conflict at a folder that the artist has made or deleted | Sound. The error must name that path, and the share must have a file there that the copy never had. The copy and the share must still be unchanged |
+| `histories`: the receiver's owner saves no file where the share has a folder | Sound. That folder is behind, so its refusal is right. The second owner makes the change, and must succeed |
+| `histories`: the way out removes a folder that has only hidden files | Too wide. It also cleared a killed download's working files from the share's own folders, which is the job of `get`. It now does so only in folders that the artist has made |
+| `folders`: a holder's whole `get` may refuse a file that the folder has deleted | The case is exact, but the refused `get` could have written any part. It must now leave every file as it was, as its error says |
+| `promises`: the end of an exclude may be refused for a renamed movie | Too wide. An old name stayed excused after the main folder had published it again. The excuse now ends there |
+
+The sentence that [the manual](../docs/publishing.md#deleting-files) got was true before, since "Ask a holder too before a get brings back deleted files". But it was no mere restoration. The lost one spoke only of an *earlier* version, and a holder is refused the newest too. It also left out that only a `get` into that folder is meant, and now says so.
+
+Two older gaps remain. `histories` excuses every refusal that says "a folder or a link is at", and `promises` does not require that an old name is refused.
 
 ## Old bytes
 

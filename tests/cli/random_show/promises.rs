@@ -38,6 +38,8 @@ struct Studio<'a> {
     withdrawn: Files,
     /// The old names of the files that the copy has renamed in the share.
     renamed: BTreeSet<String>,
+    /// The same for movies, until the main folder has published them again.
+    renamed_movies: BTreeSet<String>,
     /// The frames that the scratch folder has shared since it was made.
     jobs_frames: Files,
     /// Whether the share's ignore file leaves the movies out.
@@ -70,6 +72,7 @@ impl<'a> Studio<'a> {
             confirmed: Files::new(),
             withdrawn: Files::new(),
             renamed: BTreeSet::new(),
+            renamed_movies: BTreeSet::new(),
             jobs_frames: Files::new(),
             ignores_movies: false,
         };
@@ -190,7 +193,9 @@ impl<'a> Studio<'a> {
             let old_names = shell(self.cluster, "ls copy/docs");
             self.change("copy/docs", &rename);
             if self.share("copy", " --wait").code == 0 {
-                self.renamed.extend(old_names.lines().map(|it| format!("docs/{it}")));
+                let paths = old_names.lines().map(|it| format!("docs/{it}"));
+                self.renamed_movies.extend(paths.clone().filter(|it| it.ends_with("mov")));
+                self.renamed.extend(paths);
             } else {
                 self.change("copy/docs", "for it in $(ls); do mv $it ${it#x}; done");
             }
@@ -219,7 +224,7 @@ impl<'a> Studio<'a> {
                 return;
             }
             for path in self.refused_old_names(&ran) {
-                assert!(path.ends_with("mov"), "ordinary work is refused: {ran:?}");
+                assert!(self.renamed_movies.contains(path), "ordinary work is refused: {ran:?}");
                 self.change("main", &format!("rm {path}"));
             }
         }
@@ -267,6 +272,9 @@ impl<'a> Studio<'a> {
     /// The owner has asked for a share that is just the main folder.
     fn start_again(&mut self, options: &str) {
         self.ok("main", options);
+        if !self.ignores_movies {
+            self.renamed_movies.clear();
+        }
         self.go_on();
         self.confirmed = self
             .files_in("main")

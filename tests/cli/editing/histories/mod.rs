@@ -337,9 +337,13 @@ impl<'a> History<'a> {
         differing.retain(|_, it| it.is_some());
         differing.keys().for_each(|it| fs::remove_file(top.join(it)).unwrap());
         fs::create_dir_all(top.join("a")).unwrap();
-        // An empty folder is work too, also if it has come with a killed download's hidden file.
-        for folder in folders_in(&top.join("a")).iter().rev().map(|it| top.join("a").join(it)) {
-            if files_in(&folder).is_empty() {
+        // An empty folder is work too. A killed download's hidden file goes only with a folder that the artist
+        // has made, as `get` must clear it from any other.
+        for path in folders_in(&top.join("a")).iter().rev().map(|it| format!("a/{it}")) {
+            let folder = top.join(&path);
+            if self.artists[at].base_folders.contains(&path) {
+                fs::remove_dir(folder).ok();
+            } else if files_in(&folder).is_empty() {
                 fs::remove_dir_all(folder).unwrap();
             }
         }

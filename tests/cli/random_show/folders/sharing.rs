@@ -271,11 +271,12 @@ impl Project<'_> {
             Held::File(hash) => Some((path, takes[hash.as_bytes()])),
             _ => None,
         });
-        let folder = &mut self.folders.get_mut(name).unwrap().1;
+        let (now, folder) = (Files::from_iter(now), &mut self.folders.get_mut(name).unwrap().1);
+        assert!(!spares_deletion || now == folder.files, "a refused `get` has fetched: {ran:?}");
         if device != owner {
             self.history.before_fetch_by_holder(folder, part);
         }
-        self.history.on_fetched(folder, part, now.collect(), ran.code == 0);
+        self.history.on_fetched(folder, part, now, ran.code == 0);
         if device != owner {
             self.history.on_fetched_by_holder(folder, part);
         }
