@@ -23,6 +23,8 @@ The figures are from debug and release builds, on eight cores that nothing else 
 
 Where three peers go deaf [after stalls of 350 ms](earlier-stalls-delay-a-failover.md), 2 of 4,856 reads still take 400 ms. From reading, a pong that sat out a stall has raised an idle connection's round trip, and no later reply has lowered it.
 
+When a third of a simulated farm's mirrors die, [about one load in 16](../testing-a-node-and-waiting-commands.md#two-changed-tests-read-a-second-time) has up to 1.25% of its reads late. In the two that were traced, [a job had lost all its depots](one-job-starves-after-mirrors-die.md#what-is-left-is-the-windows-limit).
+
 A leader that is paused in a crowd was played on a paused clock, in `crates/grantor/tests/group/crowd.rs`. The p99 is that of the first two seconds.
 
 | The load, in what the leader's card passes | p99, ms | Refused, of 320,000 | Back at 10 ms or less |
@@ -63,4 +65,4 @@ So starting and refusing the excess takes the time that serving needs. Refusing 
 
 ## Test
 
-The scripts above, and `a_leader_that_falls_under_ten_times_its_packets_makes_no_read_late`, which is expected to fail.
+The scripts above, `a_leader_that_falls_under_ten_times_its_packets_makes_no_read_late` and `no_job_is_late_when_a_third_of_the_mirrors_die`. All are expected to fail.

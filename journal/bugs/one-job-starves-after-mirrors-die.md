@@ -33,6 +33,7 @@ With both, seeds 1 to 48 all pass. Any change draws other loads, so only the tab
 In seeds 75 and 88 a job lost all three depots, and with them 48 units. Its new depot gets 12 for each check, which is about 540 reads a second here, and the job asks for 500.
 So some reads are late in the first second, while the cold depot catches up. Giving it the last four units would leave none if it fell silent too.
 This can still fail the farm's tests when a change draws other dice. Then look whether the late reads are one job's, and all began in that second.
+It stays open under [late reads](late-reads.md), with an expected failure.
 
 ## Test
 

@@ -294,6 +294,14 @@ fn mirrors_that_are_asked_only_for_dead_shots_leave_the_last_home_its_units() {
     kill_a_third_of_the_mirrors(8);
 }
 
+/// An open bug: see `journal/bugs/late-reads.md`. About one load in 16 shows it, and any change may
+/// draw other loads, so this plays on until one does.
+#[test]
+#[should_panic(expected = "living shots are late")]
+fn no_job_is_late_when_a_third_of_the_mirrors_die() {
+    (75..300).for_each(kill_a_third_of_the_mirrors);
+}
+
 fn kill_a_third_of_the_mirrors(seed: u64) {
     let mut farm = Farm::start(12, seed);
     GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
