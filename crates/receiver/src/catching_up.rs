@@ -3,6 +3,7 @@
 //! What has left the share leaves the folder, if it is as the folder's record has it. Like any replaced file, it
 //! stays under a hidden name until a prune. At a path that still differs, the share judges the delivery.
 
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
@@ -77,6 +78,8 @@ fn take_one_away(store: &Store, path: &SharePath, had: &Had) -> io::Result<bool>
     if spot.seen().is_none() {
         return Ok(true);
     }
+    let has_a_writer = |file: &File| is_open_for_writing(file) == Some(true);
+    let mut opened = None;
     let is_untouched = match spot.found(|_| !had.is_a_folder(), &mut None)? {
         _ if spot.is_ignore_file(&store.area.top) => false,
         Found::Folder if had.is_a_folder() => {
@@ -85,8 +88,7 @@ fn take_one_away(store: &Store, path: &SharePath, had: &Had) -> io::Result<bool>
                 && placing::remove_folder(&spot)?);
         }
         Found::File(Some(file)) => {
-            had.is_file(file.hash, file.executable)
-                && is_open_for_writing(&spot.open()?) != Some(true)
+            had.is_file(file.hash, file.executable) && !has_a_writer(opened.insert(spot.open()?))
         }
         Found::Link(_) => had.is_link(&spot.target()?),
         _ => false,
@@ -96,8 +98,8 @@ fn take_one_away(store: &Store, path: &SharePath, had: &Had) -> io::Result<bool>
     }
     let kept = replaced_name(path, store.group, &store.area.share);
     rename_if_free(spot.at(), spot.beside(&kept))?;
-    // A save may have come just before the rename.
-    if !spot.is_unchanged_as(&kept)? {
+    // A save may have begun just before the rename. One that has ended by now has dated the file.
+    if opened.as_ref().is_some_and(has_a_writer) || !spot.is_unchanged_as(&kept)? {
         rename_if_free(spot.beside(&kept), spot.at())?;
         return Ok(false);
     }

@@ -3,9 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 
-use super::faults::{inject_all, put_until_killed};
+use rustix::process::Signal;
+
+use super::faults::{inject, inject_all, put_until_killed};
 use super::{grant, kept, log_of, published, put, receiving};
-use crate::common::{Cluster, eventually, skip, write};
+use crate::common::{Cluster, Process, eventually, skip, write};
 
 const STRACE: &str = "strace, and leave to attach it";
 const SHARE: &str = "share reel --name reel";
@@ -54,6 +56,29 @@ fn a_disk_with_no_exchange_and_no_links_keeps_a_save_that_a_retake_overtakes() {
     let replaced = kept(&cluster.path("reel"), "replaced").into_keys();
     assert_eq!(Vec::from_iter(replaced.flat_map(fs::read)), [b"fix"]);
     assert_eq!(published(&cluster, "f").unwrap(), b"two");
+}
+
+#[test]
+fn a_reverted_file_that_is_opened_as_it_is_set_aside_gets_its_name_back() {
+    let cluster = receiving(1);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let cap = grant(&cluster, "99");
+    assert_eq!(put(&cluster, &cap, "one", "f --wait").code, 0);
+    cluster.admin().ok("revert reel --to 1 --delete");
+    // The receiver stops as soon as the rename returns.
+    let Some(mut strace) = inject(&cluster, "renameat2:signal=STOP", Some("reel")) else {
+        return skip(STRACE);
+    };
+    write(cluster.path("retake"), "two");
+    let line = format!("put {cap} retake --path f/below");
+    let mut job = Process::spawn(&mut cluster.agent(1).command(&line));
+    let hidden = || kept(&cluster.path("reel"), "replaced").into_keys().next();
+    let mut editor = File::options().write(true).open(eventually("it is renamed", hidden)).unwrap();
+    strace.kill();
+    cluster.signal("admin", Signal::CONT);
+    assert_eq!(eventually("the job ends", || job.exit_code()), 2);
+    editor.write_all(b"fix").unwrap();
+    assert_eq!(fs::read(cluster.path("reel/f")).unwrap(), b"fix");
 }
 
 #[test]
