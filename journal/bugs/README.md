@@ -63,6 +63,7 @@ Those are model-labelled.
 
 - [A prune cannot drop only some versions of an inherited store](inherited-versions-fail-a-prune.md)
 - [A prompt `prune` refuses a pinned reader's unchanged files](prompt-prune-refuses-unchanged-files.md)
+- [A prune on another device leaves a receiver serving replaced files](prune-elsewhere-leaves-files-served.md)
 - [`unshare` does not count a true copy on sshfs](unshare-refuses-a-copy-on-sshfs.md)
 
 ### Serving peers
@@ -113,7 +114,9 @@ Those are model-labelled.
 
 - [`submit` brings back old bytes once the group has dropped their trace](another-owners-trace-is-dropped.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
+- [What a killed receiver has set aside passes for its owner's deletion](killed-catch-up-passes-for-a-deletion.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
+- [`submit` asks about a file that both the folder and the share have lost](submit-waits-for-a-share.md)
 - [A backup that lacks a colleague's new file can pass for its deletion](undated-backup-passes-for-a-deletion.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
 

@@ -16,9 +16,9 @@ The file's base is exact, and no old bytes come back.
 
 ## Fix
 
-`submit` [asks](../exact-bases.md#a-backup-that-only-lacks-a-file) if the folder was dated back, or all its files were written again. `rsync -a --delete`, `rsync -r --delete`, and `cp` or `tar` into an emptied folder each do one of those.
+`submit` [asks](../exact-bases.md#a-backup-that-only-lacks-a-file) if the folder was dated back, or all its files were written again. `rsync -a --delete`, and `cp` or `tar` into an emptied folder each do one of those.
 
-**Left:** a tool that does neither, such as `rsync -r --checksum --delete`, and a backup whose folder has none of the files that remain in the copy unchanged, unless it dates the very same folder back.
+**Left:** a tool that does neither, such as `rsync -r --delete` from a backup that has kept the files' dates, or with `--checksum`; any backup once [a name has been made in that folder since](../a-second-week-of-editing.md#backups-with-real-tools), as by a save; and a backup whose folder has none of the files that remain in the copy unchanged, unless it dates the very same folder back.
 
 ## Why the rest has no fix
 

@@ -249,6 +249,9 @@ fn two_owners_receive_their_own_paths_and_neither_takes_a_file_that_the_other_ha
         write(cluster.path("out").join(path), path);
     }
     let line = &format!("put {cap} out --replace");
+    let plain = grant(&cluster, "99");
+    let ran = put(&cluster, &plain, "mine", "a/taken/f --replace");
+    assert!(ran.code == 2 && ran.stderr.contains("--overwrite"), "{ran:?}");
     for (taken, line) in [("a/file", line), ("a/taken", &format!("put {cap} out"))] {
         let refused = cluster.agent(1).refused(2, line);
         assert!(refused.contains("nothing was published") && refused.contains(taken), "{refused}");

@@ -107,7 +107,7 @@ pub fn compare(
         ask(
             unnoted.iter().filter(is_asked).filter(|it| copy.lacks(it)),
             "only `share` knows of a file that is now missing",
-            "run `share` to delete it, or `get --delete` to have it back",
+            "run `share`, or `get --delete` to have it back if the share still has it",
         )?;
         expect_what_was_shared(&unnoted, &mut changes);
     }
