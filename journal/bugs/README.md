@@ -810,6 +810,7 @@ Those are model-labelled.
 - [Lost file stops prune](lost-file-stops-prune.md)
 - [A mirror that was narrowed and widened lost files that it still had](narrow-then-widen.md)
 - [Another owner's `unshare` or `prune` skipped the check for a last copy](other-owner-skips-the-last-copy-check.md)
+- [`prune --keep-within` deleted a version that repeated an earlier one](prune-by-age-takes-a-repeated-version.md)
 - [`prune` frees a narrowed mirror on the strength of a mount of the share](prune-counts-a-mount-of-the-share.md)
 - [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
 - [`prune` deleted the only good copy of a file that had been repaired](prune-deletes-repair.md)

@@ -1,6 +1,6 @@
 //! `prune` and `unshare`: giving disk back, but never a share's last copy unasked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -9,12 +9,12 @@ use countdown_mirror::{
     ShareRecords, Wanted, ask_for_missing_manifests, ask_what_is_set_aside, describe_other_groups,
     fetched_folder, find_other_groups, in_stores, other_groups_folders, wait_for_copies,
 };
-use countdown_model::history::VersionName;
+use countdown_model::history::{Asker, Search, VersionName};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::Leave;
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -65,8 +65,6 @@ impl Prune {
             tokio::try_join!(client.share(name.clone()), client.kept_versions(name.clone()))?;
         let number = |kept: &KeptVersion| kept.view.map(|view| view.number);
         let cut = self.cut(&client, &share, context.out).await?;
-        let (staying, going): (Vec<&KeptVersion>, Vec<_>) =
-            kept.iter().partition(|kept| cut.deletion.keeps(kept, cut.as_of));
         if self.dry_run && share.unconfirmed.is_some() {
             let why =
                 format!("`{name}` was not shared since the restore, so nothing can be pruned");
@@ -74,6 +72,10 @@ impl Prune {
         }
         if self.dry_run {
             self.clear(context, &client, &share, cut).await?;
+            let in_age = self.roots_within_age(&client, &share, cut).await?;
+            let (staying, going): (Vec<&KeptVersion>, Vec<_>) = kept.iter().partition(|kept| {
+                cut.deletion.keeps(kept, cut.as_of) || in_age.contains(&kept.root)
+            });
             let mut going: Vec<u64> = going.into_iter().filter_map(number).collect();
             going.sort_unstable();
             let lines = going.iter().map(|number| format!("would delete version {number}"));
@@ -85,9 +87,14 @@ impl Prune {
         if !share.ancestors.is_empty() {
             note_other_groups_copies(&client, &name, context.out).await;
         }
-        let kept = client.kept_versions(name.clone()).await?.len() as u64;
-        let text = format!("pruned {name} to {}; {freed}", counted(kept, "version"));
-        let value = json!({"share": name, "kept": kept, "kept_from": cut.oldest(), "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
+        let left = client.kept_versions(name.clone()).await?;
+        let left = HashSet::<_>::from_iter(left.iter().map(|it| it.root));
+        let text = if kept.iter().all(|it| left.contains(&it.root)) {
+            format!("no version of {name} had to go; {}", freed.here())
+        } else {
+            format!("pruned {name} to {}; {freed}", counted(left.len() as u64, "version"))
+        };
+        let value = json!({"share": name, "kept": left.len(), "kept_from": cut.oldest(), "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
         context.out.result(&value, text)
     }
 
@@ -115,6 +122,31 @@ impl Prune {
             Err(refusal) => bail!(refusal),
         };
         Ok(Cut { deletion: Deletion::Prune { keep: 1 }, as_of: oldest.min(counted.oldest()) })
+    }
+
+    /// A mirror that missed a revert holds such a root only under an earlier number.
+    async fn roots_within_age(
+        &self,
+        client: &Client,
+        share: &ShareView,
+        cut: Cut,
+    ) -> Result<HashSet<Hash>> {
+        let asker = Asker { device: client.group().network().device(), cap: None };
+        let mut roots = HashSet::new();
+        let mut next = (self.keep_within.is_some() && !share.ended).then_some(share.number + 1);
+        while let Some(end) = next {
+            let search = Search {
+                share: share.name.clone(),
+                asker,
+                paths: vec![SharePath::root()],
+                numbers: cut.oldest()..end,
+                limit: u32::MAX,
+            };
+            let page = client.search_history(search).await?;
+            roots.extend(page.rows.iter().map(|it| it.root));
+            next = page.next;
+        }
+        Ok(roots)
     }
 
     async fn clear(
@@ -307,6 +339,10 @@ struct Freed {
 }
 
 impl Freed {
+    fn here(&self) -> String {
+        format!("freed {} in this device's library", HumanBytes(self.bytes))
+    }
+
     fn unless_withheld(self) -> Result<Self, Refusal> {
         let why = "this device keeps files that may be the last copy; --last-copy frees them";
         if self.has_withheld { Err(Refusal::Unavailable(why.into())) } else { Ok(self) }
@@ -315,7 +351,7 @@ impl Freed {
 
 impl std::fmt::Display for Freed {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "freed {} in this device's library", HumanBytes(self.bytes))?;
+        f.write_str(&self.here())?;
         match self.mirrors.len() as u64 {
             0 => Ok(()),
             mirrors => write!(f, ", and the copies on {}", counted(mirrors, "mirror")),

@@ -1,6 +1,7 @@
 //! `shares` and `versions`: what exists.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
@@ -150,7 +151,21 @@ impl Versions {
         };
         let heading = ["VERSION", "HASH", "FILES", "SIZE", "MIRRORS", "GRANTS", "PUBLISHED", "BY"];
         let values: Vec<_> = versions.iter().map(value).collect();
-        context.out.lines(&values, table(&heading, versions.iter().map(row)))
+        context.out.lines(&values, table(&heading, versions.iter().map(row)))?;
+        self.note_repeats(&client, &versions, context.out).await;
+        Ok(())
+    }
+
+    /// Each root has one row, under its last number. This names the earlier numbers that mirrors hold,
+    /// which only an owner may ask for.
+    async fn note_repeats(&self, client: &Client, versions: &[KeptVersion], out: Output) {
+        let rows = versions.iter().filter_map(|kept| Some((kept.root, kept.view?.number)));
+        let rows = HashMap::<_, _>::from_iter(rows);
+        for held in client.versions(self.share.clone()).await.unwrap_or_default() {
+            if let Some(last) = rows.get(&held.version.root).filter(|last| **last > held.number) {
+                out.note(format_args!("version {} is the same as version {last}", held.number));
+            }
+        }
     }
 
     async fn list_deliveries(

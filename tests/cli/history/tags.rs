@@ -1,6 +1,7 @@
 //! Tags, and what a prune keeps.
 
 use super::*;
+use crate::true_copies::shell;
 
 fn kept(cluster: &Cluster) -> Vec<u64> {
     rows(&cluster.admin().json("versions reel"))
@@ -116,4 +117,28 @@ fn a_prune_by_age_keeps_the_version_of_that_time_and_says_which() {
     assert_eq!(admin.json("prune reel --keep-within 2100-01-01 --keep 2")["kept_from"], 19);
     assert_eq!(kept(&cluster), [20, 19]);
     admin.refused(2, "prune reel");
+}
+
+#[test]
+fn a_prune_by_age_keeps_a_repeated_version_that_the_mirror_missed() {
+    let cluster = studio();
+    let admin = cluster.admin();
+    shell(&cluster, "cp -p reel/a/one first");
+    save(&cluster, &["a/one"], "second");
+    cluster.stop("peer-1");
+    shell(&cluster, "cp -p first reel/a/one");
+    admin.ok("share reel --name reel --allow-revert");
+    assert_eq!(kept(&cluster), [3, 2], "version 3 has the root of version 1");
+    let line = format!("prune reel --keep-within {}", date_of(&cluster, 3));
+    for take in 4..=21 {
+        write(cluster.path("reel/a/one"), take.to_string());
+        admin.ok("share reel --name reel");
+    }
+    cluster.restart("peer-1");
+    admin.ok("mirror add reel --to peer-1");
+
+    assert_eq!(admin.json(&format!("{line} --dry-run"))["would_delete"], json!([2]));
+    admin.ok(&line);
+    let cap = admin.ok("grant reel --to agent-1 --version 3 --reads 9");
+    assert_eq!(cluster.agent(1).ok(&format!("cat {cap} a/one")), "a/one");
 }

@@ -102,6 +102,27 @@ fn prune_frees_the_owner_and_mirrors_of_all_that_no_live_capability_names() {
 }
 
 #[test]
+fn a_version_that_a_revert_repeats_is_named_and_outlasts_its_first_number() {
+    let cluster = show();
+    let admin = cluster.admin();
+    publish(&cluster, 2);
+    admin.ok("revert reel --to 1");
+    let listed = admin.run("versions reel");
+    assert!(listed.stderr.contains("version 1 is the same as version 3"), "{listed:?}");
+
+    let said = admin.ok("prune reel --keep-within 7d");
+    assert!(
+        said.starts_with("no version of reel had to go;") && !said.contains("mirror"),
+        "{said}"
+    );
+    let said = admin.ok("prune reel --keep 1");
+    assert!(said.starts_with("pruned reel to 1 version;") && said.ends_with("1 mirror"), "{said}");
+    let cap = cluster.grant(9);
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} shot")), shot(1));
+}
+
+#[test]
 fn unshare_takes_the_copies_but_never_the_folder_and_a_share_can_come_back() {
     let cluster = show();
     let (admin, agent) = (cluster.admin(), cluster.agent(1));

@@ -3,7 +3,7 @@
 //! Only a kept version can be granted, and only publishing makes one kept. So a device may delete
 //! any other, however late it hears of it. It does so only when asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use countdown_catalogue::audit::Row;
@@ -41,7 +41,12 @@ impl Ledger {
         // After a revert, a mirror may hold the files of a kept version under an earlier number.
         let recent = self.recent_editions(share).take(keep as usize);
         let recent = recent.filter(|_| !self.replays_format5()).map(|it| it.version.root);
-        let recent = Vec::from_iter(recent);
+        let mut staying = BTreeSet::from_iter(recent);
+        if !self.replays_format8() {
+            // A prune by age keeps more versions than the recent ones.
+            let numbers = (share, newest.saturating_sub(keep) + 1)..=(share, u64::MAX);
+            staying.extend(self.changes.versions.range(numbers).map(|(_, it)| it.root));
+        }
         self.note_last_versions(share);
         self.retain_held(share, |ledger, peer, it| {
             // It is not asked to delete anything, and its versions are in no list that the owner has seen.
@@ -49,7 +54,7 @@ impl Ledger {
                 ledger.shares.appointment(share, peer).is_none() && !ledger.devices[peer].removed;
             it.number + keep > newest
                 || (is_dismissed && !ledger.replays_format7())
-                || recent.contains(&it.version.root)
+                || staying.contains(&it.version.root)
                 || ledger.caps.live_grants(share, it.version.root) > 0
                 || ledger.tags.has(share, it.version.root)
         });

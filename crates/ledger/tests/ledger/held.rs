@@ -215,3 +215,20 @@ fn a_prune_as_of_an_earlier_version_leaves_all_that_came_since() {
     let held = [3, 4, 5, 39].map(|root| is_held(&mut world, root, &["a"]));
     assert_eq!(held, [false, true, true, true]);
 }
+
+#[test]
+fn a_prune_keeps_an_old_version_that_a_mirror_holds_under_an_earlier_number() {
+    for (as_of, stays) in [(3, true), (4, false)] {
+        let mut world = World::new();
+        complete(&mut world);
+        world.ok("owner", publish(2));
+        complete(&mut world);
+        // Version 3 repeats version 1, and the mirror hears of it too late to report it.
+        for root in [1].into_iter().chain(4..=30) {
+            world.ok("owner", publish(root));
+        }
+        complete(&mut world);
+        world.ok("owner", Command::PruneAsOf { share: name("reel"), keep: 1, newest: as_of });
+        assert_eq!([1, 2].map(|root| is_held(&mut world, root, &["a"])), [stays, false]);
+    }
+}
