@@ -16,18 +16,16 @@ Every guide reached its stated result.
 |---|---|---|
 | A grant to `render-1` under `up` | "no device is named". Eight guides name devices that `up` does not make | One line in [Try it](../docs/commands.md#try-it) |
 | The portal on port 443, as an ordinary user | "Permission denied" | A sentence in the guide |
-| The `awk` line of "reading too fast", with no reader | `CAP` becomes the word `CAPABILITY` | `if ((getline) > 0) print $1` prints nothing. The guide was left as it is |
+| The `awk` line of "reading too fast", with no reader | `CAP` becomes the word `CAPABILITY` | `if ((getline) > 0) print $1` prints nothing |
 | `mirror add` by a new owner, before `mirror allow` | It worked, though the manual says that only administrators may. `up` has its peers allow everyone | A sentence in Try it |
 
 Reading the guides' tests afterwards showed one more. A test takes `countdown serve --listen ...` from the prose of the farm's guide, and the shortening had cut it. **Tests read more of a guide than its `sh` blocks.** The command is back.
 
 ## Output that puzzled
 
-None of this was changed.
-
-- After a `revert` to version 1 of 3, `versions` lists only 3 and 2. `prune --keep-within 7d` says "all stay", and then "pruned to 2 versions". Nothing is lost: both commands count root hashes, and `log` and `grant --version 1` still know version 1.
-- That prune "freed 0 B in this device's library, and the copies on 1 mirror", though no version went.
-- `audit --team` shows the team's grant with "0 served so far", above a total of 42. The reads are on the rows of its members' leaves.
+- After a `revert` to version 1 of 3, `versions` lists only 3 and 2. `prune --keep-within 7d` says "all stay", and then "pruned to 2 versions". Both commands count root hashes, and `log` and `grant --version 1` still know version 1. Now `versions` tells an owner that "version 1 is the same as version 3", if a mirror holds it. Nothing was lost here, but a check of the rule found [a prune that did lose a version](bugs/prune-by-age-takes-a-repeated-version.md).
+- That prune "freed 0 B in this device's library, and the copies on 1 mirror", though no version went. Now it says that no version had to go, and names no mirror.
+- `audit --team` shows the team's grant with "0 served so far", above a total of 42. The reads are on the rows of its members' leaves, and the grant's row now says so.
 
 ## Words and sentences
 

@@ -134,6 +134,16 @@ fn reads(served: u64, forfeited: u64, outstanding: u64) -> String {
     format!("{served}, and up to {} more ({})", number(forfeited + outstanding), unknown.join(", "))
 }
 
+/// A team reads nothing itself: each member draws a leaf, which has its own row.
+fn own_reads(
+    &AuditRecord { ref device, served, forfeited, outstanding, .. }: &AuditRecord,
+) -> String {
+    if device.as_ref().is_some_and(Name::is_team) && served + forfeited + outstanding == 0 {
+        return "served under its members' leaves".into();
+    }
+    reads(served, forfeited, outstanding)
+}
+
 /// No device's name has brackets.
 fn author(record: &AuditRecord) -> &str {
     record.by.as_ref().map_or("(upgrade)", Name::as_str)
@@ -203,7 +213,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
             .map(|it| format!("link `{}`", escape(it))),
         record.revoked_with.map(|ancestor| format!("with {ancestor}")).or(units),
         (record.writes == Some(Rights::Overwrite)).then(|| "may overwrite".into()),
-        record.cap.map(|_| reads(record.served, record.forfeited, record.outstanding)),
+        record.cap.map(|_| own_reads(record)),
         record.peer.as_ref().map(|peer| format!("on {peer}")),
         record.parent.map(|parent| format!("from {parent}")),
         record.share.as_ref().map(|share| match &record.scope {

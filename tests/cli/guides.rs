@@ -187,6 +187,14 @@ fn something_is_reading_too_fast() {
 }
 
 #[test]
+fn no_capability_is_the_fastest_while_nobody_reads() {
+    let guide = include_str!("../../docs/guides/reading-too-fast.md");
+    let choice = guide.lines().find(|line| line.starts_with("CAP=")).unwrap();
+    let block = format!("```sh\n{choice}\necho \"[$CAP]\"\n```");
+    assert_eq!(follow(&Cluster::with(0, 0), &block, &["admin"]), "[]\n");
+}
+
+#[test]
 fn a_farm_goes_behind_mirrors() {
     let cluster = Cluster::with_options("--peers 0 --agents 0 --caches 2");
     write(cluster.path("reel/sh010/plate.1001.exr"), "a frame");

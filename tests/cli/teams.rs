@@ -149,6 +149,10 @@ fn members_share_one_count_and_a_top_up_reaches_them_all() {
     let access = admin.ok("access reel --by-team");
     let row = access.lines().find(|line| line.starts_with("vendor")).unwrap();
     assert_eq!(Vec::from_iter(row.split_whitespace()), ["vendor", "all", "3", "4"]);
+    let trail = admin.ok("audit --team vendor");
+    let grant = trail.lines().find(|line| line.contains("granted")).unwrap();
+    assert!(grant.contains("2 reads; served under its members' leaves;"), "{trail}");
+    assert!(trail.ends_with(": 4 served so far"), "{trail}");
 }
 
 #[test]
