@@ -3,12 +3,14 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures here are as measured at the time. The current ones are in [docs/performance.md](../docs/performance.md).
 An entry marked † was partly replaced, and says at its top by what.
+Older entries call a leaf's depots its *homes*, a reader's stakes its *allowance*, and the floors of late commands *fences*. [The house](the-house.md) has the table.
 
 | Area | Entries |
 |---|---|
 | Start here | [The ten entries to read first](../CONTRIBUTING.md#read-first), [prior art, and where we depart](prior-art.md), [the baseline](baseline.md), [a shorter manual](a-shorter-manual.md), what was moved out of it on [reading](moved-from-the-manual-of-reading.md) and on [publishing](moved-from-the-manual-of-publishing.md) |
 | The main job since 0.7 | [Where the time goes, at full size](where-the-time-goes.md), [timed against 0.7](starts-load-and-sites-timed.md), [stamps on reads](stamps-on-reads.md), [credit at birth](credit-at-birth.md), [admission](admission.md), [sick disks](sick-disks.md), [sites](sites.md), [long links](sites-long-links.md), [routes through a neighbour](routes-through-a-neighbour.md), [one cache for a device](one-cache-for-a-device.md), [reads that go on](reads-that-go-on.md), [a private view](a-private-view.md), [dates in tables](dates-in-tables.md), [a mirror's first copy](a-mirrors-first-copy.md), [a lab that can judge overload](a-lab-that-can-judge-overload.md), [the changed tests, read again](second-reading-of-starts-and-load.md) |
 | Its second pass | [Timed against 0.7](second-pass-timed.md), [pacing a crowd](pacing-a-crowd.md), [overlapping syncs](overlapping-syncs.md), [the hops of a start](hops-of-a-start.md), [checks of credit](checks-of-credit.md), [copies beside reads](copies-beside-reads.md), [several windows](several-windows.md), [an orderly stop](an-orderly-stop.md), [one packet each way](one-packet-each-way.md), [faults among windows and previews](faults-among-windows-and-previews.md), [its changed tests, read again](second-reading-of-size-and-history.md), [two failures in a crowded run](two-failures-in-a-crowded-run.md), [tools beside their floor](tools-beside-their-floor.md) |
+| Its third pass | [A swamped reader](a-swamped-reader.md), [what each of the scheduler's rules is worth](what-each-rule-is-worth.md), [the tools, timed again](tools-of-this-release.md), [a folder that is behind](a-folder-that-is-behind.md), [the timers that came after 0.7](timers-since-0.7.md), and its testers: [absence](absence-second-reading.md), [editing](a-second-week-of-editing.md), [a node and commands](testing-a-node-and-waiting-commands.md), [a newcomer](a-newcomers-trial.md) |
 | Editing and upgrades | [Exact bases](exact-bases.md), [folders in a delivery](folders-in-a-delivery.md), [`log` and `diff`](log-and-diff.md), [tags and reverts](tags-and-reverts.md), [a week of editing](a-week-of-editing.md), [upload links](upload-links.md), [trying upgrades and uploads](trying-upgrades-and-uploads.md), [edit capabilities](edit-capabilities.md), [a share's name](a-shares-name.md), [submitting](submitting.md), [rolling upgrades](rolling-upgrades.md), [the lines between crates](the-house.md) |
 | Rules since 0.7 | [A sole voter waits](a-sole-voter-waits.md), [whole deliveries](whole-deliveries.md), [a put sends only edits](a-put-sends-only-edits.md), [a Python batch is a folder](a-batch-is-a-folder.md), [a job states its deletions](a-job-states-its-deletions.md), [a mirror with no tree](mirror-without-a-tree.md), [taking up later versions](taking-up-later-versions.md), [a frame is a file](a-frame-is-a-file.md), [WebDAV for rclone](webdav-for-rclone.md), [proving absence](proving-absence.md), [a home that hangs](a-home-that-hangs.md), [the bugs with no fix](bugs-with-no-fix.md), [what it all cost](what-trust-cost.md) |
 | Testers since 0.7 | [Deliveries](trying-whole-deliveries.md), [their writers](testing-the-writers-side.md), [a job's deletions](testing-a-jobs-deletions.md), [mirrors](mirrors-under-test.md), [restores and the sole voter](testing-the-take-up.md), [frames and absence](testing-frames-and-absence.md), [WebDAV and the page](testing-the-portals-webdav.md), [homes that stall](testing-homes-that-stall.md), [a second reading of changed tests](second-reading-of-trust.md) |
