@@ -32,7 +32,7 @@ These were rejected by argument, and not built.
 ## What it costs
 
 - Once a device has sent two contents of a path, no tool but a player or Python can seek, resume or fetch in parallel there without the hash or `If-Match`. That is for good, under pinned capabilities too, and for a viewer that never had the first content. rclone's parallel download sends just what its resumed one does, so no server can serve one and refuse the other.
-- One sync for the first reply of each content, for all tools but Python and players at a fixed URL. Each of their requests reads two of the record's 256 files. A row is 40 bytes, and was 16. Neither was timed then. The sync [proved to be most of a small file's time](tools-of-this-release.md#the-gateway-syncs-once-for-each-file).
+- One sync for the first reply of each content, for all tools but Python and players at a fixed URL. Each of their requests reads two of the record's 256 files. A row is 40 bytes, and was 16. Neither was timed then. The sync [proved to be a quarter to four fifths of a small file's time](tools-of-this-release.md#the-gateway-syncs-once-for-each-file).
 - A player's redirect costs a following link one unit.
 
 A part from another device is still unknown. So is one that was sent while the disk refused rows, if the process ends before the disk recovers. To refuse every download while the home is full seemed the greater harm.

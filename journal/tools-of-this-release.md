@@ -18,7 +18,7 @@ These are **not alternate runs**, so only large differences mean anything. Each 
 | From `delegate` to a first file at 40 ms, by `cat`, ms | 400 | **443, 500, 501** |
 | The same by `get` | 445 | 494, 504, 500 |
 
-The two largest gaps are traced below, and neither is mended. `delegate` now [confirms its loan](confirming-a-loan.md), which is one more long round trip.
+The two largest gaps are traced in part below, and neither is mended. `delegate` now [confirms its loan](confirming-a-loan.md), which is one more long round trip.
 
 ## The gateway syncs once for each file
 
@@ -43,6 +43,8 @@ A file costs one unit, and so does a folder. All 10,000 were then read on four c
 | A loop that only appends and syncs 10,000 rows | 12.6, 11.3, 16.2 | |
 | With the home on tmpfs, one run | 4.2 | 2.3 |
 
+With a load of about 35 the sync was only a quarter to a half of the time: 8.7, 10.5 and 7.2 s with it, and 6.5, 5.2 and 4.6 without. **So it does not explain the whole gap.** In a profile without it, 39% of the gateway's time was in the kernel's `finish_task_switch` and its release of spin locks, and the rest was spread thin. That suggests wake-ups: under `strace` a file took 18 `futex` calls. Each read of the record and each write goes to another thread and back, where 0.6 went once for a folder. Their share was not measured, and 0.6 was not run beside it.
+
 An earlier pair of single runs had pointed away from the disk. On a busy machine 0.7 took 6.9 s with its home on a disk and 8.0 in memory, and 62f7646f took 6.4 and 9.6. That was not seen again.
 
 Each way to save the sync changes what the record promises, or its format. These were judged by argument, and not built.
@@ -64,7 +66,11 @@ This dates from [the device's cache](one-cache-for-a-device.md), whose entry saw
 | Now | 4.1 to 5.1 | 19,000 | 4 | 257 to 318 |
 | Now, with `--disk-cache 0` | 2.3 to 2.4 | 5,100 | 2 | 360 to 536 |
 
-So the cache doubles the processor time of a stream that is read once. A fifth run, under `perf`, took 9.3 s of it, of which the kernel spent 40% to clear new pages. A mount cannot know whether another job will want the file.
+A fifth run, under `perf`, took 9.3 s of processor time, of which the kernel spent 40% to clear new pages.
+
+With a load of about 35, three runs in turn took 4.8, 3.7 and 3.7 s of processor time with the cache, and 3.1, 2.7 and 2.7 without. They lasted 2.90, 2.04 and 2.11 s with it, and 3.09, 1.84 and 1.96 without.
+
+So the cache adds 40 to 100% to the processor time of a stream that is read once, and slows it much only where cores are short. It does not explain the whole fall from 1,353 MB/s. A mount cannot know whether another job will want the file.
 
 ## Figures that left the manual
 
