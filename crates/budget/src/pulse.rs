@@ -30,15 +30,10 @@ impl Pulse {
 
     /// A run that is near the leader has heard of a crowd.
     pub fn on_crowd(&mut self, now: Time) {
-        if now < self.busy_until && !trial("no_pulses") {
+        if now < self.busy_until {
             self.until = now + STAY;
         }
     }
-}
-
-fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.split(',').any(|it| it == name)
 }
 
 #[cfg(test)]

@@ -12,8 +12,6 @@ pub struct Distances(RwLock<HashMap<DeviceId, Millis>>);
 impl Distances {
     /// Only for a key that the group knows, as other keys cost nothing.
     pub fn set(&self, device: DeviceId, distance: Millis) {
-        let is_here = std::time::Duration::from(distance) <= countdown_model::distance::SITE;
-        let distance = if is_here && trial("one_site") { Millis(0) } else { distance };
         if distance == self.of(device) {
             return;
         }
@@ -43,9 +41,4 @@ impl Distances {
     fn of(&self, device: DeviceId) -> Millis {
         self.0.read().get(&device).copied().unwrap_or_default()
     }
-}
-
-fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.split(',').any(|it| it == name)
 }

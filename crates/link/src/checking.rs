@@ -37,16 +37,10 @@ impl Checking {
             |path: &Path| path.owed_checks.is_some_and(|it| now > it.since + 2 * way(path) + SITE);
         let shortest = grantors.paths().filter(|it| !is_overdue(it)).map(way).min();
         let is_long = |path: &Path| shortest.is_some_and(|it| is_further(way(path), it));
-        let patience = |path: &Path| match () {
-            () if trial("turns") => std::time::Duration::ZERO,
-            () if trial("leave_20") => std::time::Duration::from_millis(20),
-            () if trial("leave_50") => countdown_model::MIN_SILENCE,
-            () => path.patience(),
-        };
         let last = grantors.paths().position(|it| self.0 == Some(it.device));
         let turn = |(at, path): &(usize, &Path)| {
             let is_own = own == Some(path.device)
-                && path.owed_checks.is_none_or(|it| now < it.since + patience(path));
+                && path.owed_checks.is_none_or(|it| now < it.since + path.patience());
             (!is_own, is_long(path), path.owed_checks.map(|it| it.latest), Some(*at) <= last)
         };
         let (next, _) = grantors.paths().enumerate().min_by_key(turn)?;
@@ -56,9 +50,4 @@ impl Checking {
             (Some(next.device), Some(OwedChecks { latest: number, since }));
         self.0
     }
-}
-
-fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.split(',').any(|it| it == name)
 }

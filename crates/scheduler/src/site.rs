@@ -17,14 +17,6 @@ impl Site {
         self.measured.unwrap_or(self.likely)
     }
 
-    /// Whether it is at a further site than `nearest`.
-    pub fn is_beyond(self, nearest: Self) -> bool {
-        match self.measured {
-            None if trial("alike") => is_further(self.likely, nearest.distance().max(nearest.at_least)),
-            _ => is_further(self.distance(), nearest.distance()),
-        }
-    }
-
     /// Whether a dial might find it at a nearer site than one at `distance`.
     pub fn may_beat(self, distance: Duration) -> bool {
         self.measured.is_none() && is_further(distance, self.at_least)
@@ -39,9 +31,4 @@ impl Site {
         }
         (self.at_least, self.likely) = (at_least, named.likely_distance());
     }
-}
-
-fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.split(',').any(|it| it == name)
 }

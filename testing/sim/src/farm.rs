@@ -26,8 +26,8 @@ use crate::net::{HostId, Kind, Net, Trouble};
 use crate::process::Process;
 
 const GRANTORS: Range<HostId> = 0..3;
-const MIRRORS: Range<HostId> = 3..133;
-const ADMIN: HostId = 133;
+const MIRRORS: Range<HostId> = 3..33;
+const ADMIN: HostId = 33;
 const FILES_IN_A_SHOT: usize = 4;
 const SHOTS_OF_A_JOB: usize = 20;
 const READ_BYTES: usize = 1 << 10;
@@ -63,7 +63,6 @@ struct Farm {
     packet_us: u64,
     /// For each machine, the processor time that it owes, and the milliseconds that its clock is behind.
     debts: Vec<(u64, u64)>,
-    packets: Vec<u64>,
     reads: Arc<Mutex<Vec<EndedRead>>>,
 }
 
@@ -84,9 +83,6 @@ impl Farm {
         let dice = Dice::new(seed);
         let net = Net::new(dice.clone(), 1, Arc::default());
         net.set_reply_buffer(4 << 20);
-        if std::env::var("TRIAL").is_ok_and(|it| it.contains("noise")) {
-            net.claim_distances(noisy_reading);
-        }
         for _ in 0..=ADMIN + jobs {
             net.add_host(Kind::Unwatched, DeviceId(std::array::from_fn(|_| dice.any() as u8)));
         }
@@ -104,7 +100,6 @@ impl Farm {
             copies: (0..jobs * SHOTS_OF_A_JOB).map(pair).collect(),
             packet_us: 0,
             debts: vec![(0, 0); ADMIN],
-            packets: vec![0; ADMIN],
             reads: Arc::default(),
             net,
             dice,
@@ -136,7 +131,6 @@ impl Farm {
             self.net.step(self.now);
             for (machine, (owed_us, behind_ms)) in self.machines.iter().zip(&mut self.debts) {
                 let packets = self.net.take_packets(machine.host);
-                self.packets[machine.host] += packets;
                 *owed_us += packets * self.packet_us * u64::from(MIRRORS.contains(&machine.host));
                 if let Some(rest) = owed_us.checked_sub(1_000) {
                     (*owed_us, *behind_ms) = (rest, *behind_ms + 1);
@@ -380,31 +374,4 @@ fn mirrors_that_restart_in_turn_make_no_read_late_unless_they_are_killed() {
     };
     assert_eq!(late_pct(true), 0.0);
     assert!(late_pct(false) > 0.0);
-}
-
-/// What a kernel may read at one busy site. A mirror's connection to a grantor is old, and a job's are new.
-fn noisy_reading([from, to]: [HostId; 2], random: u64) -> Duration {
-    let (least, mean) = match (MIRRORS.contains(&from), GRANTORS.contains(&to)) {
-        (true, true) => (1.0, 1.5),
-        (false, true) => (3.0, 6.0),
-        (_, false) => (2.0, 3.0),
-    };
-    Duration::from_secs_f64((least - mean * (1.0 - (random % 1_000) as f64 / 1e3).ln()) / 1e3)
-}
-
-#[test]
-#[ignore = "prints figures"]
-fn trial_of_noisy_distances() {
-    let number = |name| std::env::var(name).unwrap().parse().unwrap();
-    let mut farm = Farm::start(120, number("SEED"));
-    farm.packet_us = number("PACKET_US");
-    farm.pass(3_000);
-    farm.packets.fill(0);
-    farm.pass(4_200);
-    let packets = &farm.packets[MIRRORS];
-    let mean = packets.iter().sum::<u64>() / packets.len() as u64;
-    let busiest = *packets.iter().max().unwrap() as f64 / mean as f64;
-    let idle = packets.iter().filter(|it| **it < mean / 10).count();
-    let late = [0..2_000, 3_000..5_000].map(|it| farm.late_pct(it));
-    println!("FARM late {late:.2?}, busiest {busiest:.1} of {mean}, {idle} idle");
 }

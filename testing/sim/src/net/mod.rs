@@ -78,7 +78,6 @@ struct Wires {
     latency: u64,
     /// Puts hosts at sites. See [`Net::claim_sites`].
     sites: Option<u64>,
-    reading: Option<Reading>,
     /// How many unread bytes of replies make a peer's flush wait.
     reply_buffer: usize,
     hosts: Vec<Host>,
@@ -140,7 +139,6 @@ impl Net {
             now: 0,
             latency,
             sites: None,
-            reading: None,
             reply_buffer: dice.pick(&[500, 4_000, 64_000]),
             dice,
             checker,
@@ -161,17 +159,7 @@ impl Net {
         self.0.lock().sites = Some(seed);
     }
 
-    /// Has each new connection tell of the distance that `reading` gives for its ends.
-    #[cfg(test)]
-    pub fn claim_distances(&self, reading: Reading) {
-        self.0.lock().reading = Some(reading);
-    }
-
     fn distance(&self, ends: [HostId; 2]) -> Option<Duration> {
-        let reading = self.0.lock().reading;
-        if let Some(reading) = reading {
-            return Some(reading(ends, xxh3_64_with_seed(&self.endpoint(ends[0]).device.0, ends[1] as u64)));
-        }
         let seed = self.0.lock().sites?;
         let place =
             |host: HostId| [0, 20, 100][xxh3_64_with_seed(&[host as u8], seed) as usize % 3];
@@ -411,5 +399,3 @@ fn address(host: HostId) -> String {
 fn wake(waker: &mut Option<Waker>) {
     waker.take().into_iter().for_each(Waker::wake);
 }
-
-type Reading = fn([HostId; 2], u64) -> Duration;
