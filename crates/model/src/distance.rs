@@ -33,6 +33,14 @@ impl Bounds {
         Self { at_least: Millis(one.abs_diff(other)), at_most: Millis(one.saturating_add(other)) }
     }
 
+    /// The lower bound, with all of the third's own site taken as one place. Readings there differ mostly
+    /// by noise, and would put a device whose handshake was slow beside the few that read highest.
+    pub fn between_sites(self) -> Millis {
+        let nearer = self.at_most.0.saturating_sub(self.at_least.0) / 2;
+        let place = |millis| if Millis(millis) > SITE.into() { millis } else { 0 };
+        Millis(place(nearer + self.at_least.0) - place(nearer))
+    }
+
     /// Whether the two are surely at different sites.
     pub fn is_far(self) -> bool {
         Duration::from(self.at_least) > SITE

@@ -11,6 +11,7 @@ use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Pool;
 use crate::progress::{Depots, MAX_DEPOTS, Read};
 use crate::read::{Candidate, Manner};
+use crate::site::Site;
 use crate::speed::MIB;
 use crate::timing::{
     MAX_AVOID, MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL,
@@ -39,10 +40,10 @@ pub struct Choice<'a, R, P> {
     unable: usize,
     /// When the first of those that cannot failed, if they are enough to put the grantors in doubt.
     doubted_since: Option<Instant>,
-    /// The distance of the nearest site that can serve the read, if its peers are at several. Those at
+    /// The nearest site that can serve the read, if its peers are at several. Those at
     /// other sites serve only while none there does. Within a site distance does not count, since
     /// readers that all went to the very nearest peer would crowd it.
-    nearest_site: Option<Duration>,
+    nearest_site: Option<Site>,
     /// The same for peers whose answers take longer than this, as behind a relay or a tunnel. The
     /// kernel cannot see past those.
     max_distance: Option<Duration>,
@@ -86,7 +87,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         Self { nearest_site: choice.find_nearest_site(), ..choice }
     }
 
-    fn find_nearest_site(&self) -> Option<Duration> {
+    fn find_nearest_site(&self) -> Option<Site> {
         let site = |it: &Candidate| self.pool[it.peer].site.distance();
         // The other mirrors of a site that has no source would only say so again.
         if self.read.is_unsourced || self.candidates().all(|it| site(it) <= SITE) {
@@ -95,9 +96,10 @@ impl<'a, R, P> Choice<'a, R, P> {
         let is_direct =
             |it: &&Candidate| self.pool[it.peer].distance() <= Some(site(it) + MIN_SILENCE);
         let usable = self.candidates().filter(|it| self.is_usable(it)).filter(is_direct);
-        let (_, nearest) = usable.map(|it| (it.tier.max(1), site(it))).min()?;
+        let nearest = self.pool[usable.min_by_key(|it| (it.tier.max(1), site(it)))?.peer].site;
         // A download that must leave its own site wants the links of several peers, however far.
-        (self.read.wanted.manner != Manner::Download || nearest <= SITE).then_some(nearest)
+        (self.read.wanted.manner != Manner::Download || nearest.distance() <= SITE)
+            .then_some(nearest)
     }
 
     /// The peer that should answer soonest, of those against which nothing is known, and the leaf's depots.
@@ -414,7 +416,7 @@ impl<'a, R, P> Choice<'a, R, P> {
         // A download wants the links of several peers, however far.
         let minds_distance = self.read.wanted.manner != Manner::Download || peer.is_relayed;
         let is_far = self.max_distance.is_some() && peer.distance() > self.max_distance;
-        let is_elsewhere = self.nearest_site.is_some_and(|it| is_further(peer.site.distance(), it));
+        let is_elsewhere = self.nearest_site.is_some_and(|it| peer.site.is_beyond(it));
         (is_elsewhere || is_far && minds_distance) && candidate.tier > 0
     }
 

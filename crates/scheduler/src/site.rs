@@ -17,6 +17,15 @@ impl Site {
         self.measured.unwrap_or(self.likely)
     }
 
+    /// Whether it is at a further site than `nearest`. If a dial has found that one nearer than routes
+    /// allowed, the reader's own handshake was slow, and they are as wrong about all that were not dialed.
+    pub fn is_beyond(self, nearest: Self) -> bool {
+        match self.measured {
+            Some(measured) => is_further(measured, nearest.distance()),
+            None => is_further(self.likely, nearest.distance().max(nearest.at_least)),
+        }
+    }
+
     /// Whether a dial might find it at a nearer site than one at `distance`.
     pub fn may_beat(self, distance: Duration) -> bool {
         self.measured.is_none() && is_further(distance, self.at_least)

@@ -831,6 +831,17 @@ fn dials_tell_apart_sites_that_are_equally_far_from_the_grantor() {
 }
 
 #[test]
+fn a_slow_handshake_with_the_grantor_does_not_keep_a_busy_job_to_its_first_peer() {
+    for own in [0, 20] {
+        let mut reader = reader_among_sites(own, &[(Role::OnDemand, 0, 1); 3]);
+        reader.offer(100, 20);
+        reader.work_through(600, 32, Manner::Prompt, 1_000);
+        let requests = requests_by_peer(&reader);
+        assert!(!requests.contains(&0), "{requests:?} after a handshake of {own} ms");
+    }
+}
+
+#[test]
 fn reads_leave_their_site_while_it_is_silent_and_come_back() {
     let mut reader = reader_among_sites(0, &[(Role::OnDemand, 20, 20), (Role::Copy, 0, 0)]);
     reader.offer(500, 5);

@@ -288,3 +288,24 @@ fn the_few_mirrors_at_the_askers_site_are_named_among_many_elsewhere() {
         assert!(near.mirrors.iter().all(|it| from_grantor(it.endpoint.device) == 0));
     }
 }
+
+/// See `journal/where-the-time-goes.md`.
+#[test]
+fn noise_in_the_distances_at_the_grantors_site_does_not_change_who_is_named() {
+    let mut world = quiet_world();
+    for peer in (0..60).map(|it| format!("m{it}")) {
+        world.add_peer(&peer, Scope::everything());
+        world.ok("owner", crate::on_demand::appoint(&peer, Scope::everything()));
+    }
+    let cap = world.grant("ann", 1);
+    let named = |own, readings| {
+        let reading = |device: countdown_model::DeviceId| u16::from(device.0[0]) % readings;
+        let distance = |device| Bounds::between(Millis(own), Millis(reading(device)));
+        let table = world.ledger.route_table(key("ann"), cap).unwrap();
+        let routes = table.routes_by(&Default::default(), Breadth::First, &distance);
+        Vec::from_iter(routes.mirrors.into_iter().map(|it| it.name))
+    };
+    for own in [0, 5, 12, 40] {
+        assert_eq!(named(own, 9), named(0, 1), "after a handshake of {own} ms");
+    }
+}

@@ -421,7 +421,7 @@ impl Pool<'_> {
 
     /// The nearest first, in steps from the nearest that runs.
     fn ranked(&self, peers: impl Iterator<Item = DeviceRef>) -> impl Iterator<Item = DeviceRef> {
-        let distance = |peer| (self.distance)(self.table.devices[peer].key).at_least.0;
+        let distance = |peer| (self.distance)(self.table.devices[peer].key).between_sites().0;
         let peers = Vec::from_iter(peers.map(|peer| (distance(peer), peer)));
         let nearer = |least, &(distance, peer): &(u16, _)| {
             if distance < least && self.is_running(peer) { distance } else { least }
