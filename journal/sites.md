@@ -57,7 +57,7 @@ The kernel keeps its least for five minutes, so a path that grows longer is noti
 A grantor knows its distance to the asker and to each peer. Their difference is a lower bound on the distance between the two, and their sum an upper one. Routes name the peers with the least lower bound, and carry both.
 So a reader's very first read stays at its site, with no probe. A publisher is taken at its upper bound, since two laptops 20 ms from the studio are not beside each other.
 
-Two sites that are equally far from the grantor look alike. The reader's dials tell them apart, but only among the peers that were named. Naming goes by steps of 3 ms for that reason.
+Two sites that are equally far from the grantor look alike. The reader's dials tell them apart, but only among the peers that were named. Naming goes by steps of 3 ms for that reason, but [not within the grantor's own site](where-the-time-goes.md#noisy-distances-mended).
 If two sites are within 3 ms of the same distance and one has far more caches, the other's readers may be named none of their own. The distances to a second grantor would settle that.
 
 ## Cold caches

@@ -153,3 +153,141 @@ Readers repeated next to nothing, and sent 11 pings in eight seconds. So the mir
 # The third run
 
 The questions are the second run's three, and a fourth: do the mended commands get through the set-up? One machine has played that set-up, but only 1% of the load. The fleet is the same 424 machines, since smaller ones do not carry the target and larger ones fill their tunnels. The build is "Record the second designs for a node's reads, and the mount's bounds".
+
+## It ran, and was worse than the first
+
+`whole.toml` ran once, for 98 s, with 30,000 devices and a million capabilities. It was offered 1.1 M reads a second, and 1.6 M in the surge, of which about 1.4 M were served. 104.7 M ranges were compared, and all were right. Of 14,534 revoked leaves, the worst got 35 more reads. There was no election.
+**The lab calls the timings void**: its generator ran 14 ms late at p99, and the plain server missed 3.7% of its reads. Starved machines made 27% of the reads.
+
+| Question | Answer |
+|---|---|
+| Is the cold start still 15 s? | It begins sooner and ends no sooner. Routes took 15 ms, not 1.5 s, and the third second was served at 92% of the offered rate. But 47% of the reads from 3 to 15 s were late, and no second of the run had under 7% |
+| Do 8,500 jobs get a first read in 50 ms? | No. After the first 15 s it took 156 ms at the median, and over 2 s at p99 |
+| Do the promises hold through the three failures? | Still unknown. [That run was lost](#the-run-with-failures-was-lost-again) |
+| Do the commands get through the set-up? | Yes, in both runs. The lab printed no refusal that it had outlasted |
+
+| Phase | Typical read: ours; limit | p99: ours; limit | Late: ours; limit | The same without starved readers | Readers' machines done after the phase's end, in s: half; 90%; last |
+|---|---|---|---|---|---|
+| Third second, cold | 229; about 70 | Over 2,000 | 53%; 0 | 51% | 10.2; 12.9; 31.9 |
+| 3 to 15 s | 129; about 7 | Over 2,000 | 47%; about 4% | 44% | 8.6; 16.5; 25.5 |
+| Calm | 7.2; 5.0 | Over 2,000 for both | 10.6; 4.0% | p50 6.3; 4.4. p99 over 2,000; 57. Late 6.1; 0.3% | 0.5; 14.6; 36.4 |
+| Surge | 31; 10.8 | Over 2,000 for both | 27; 12% | p50 23; 8.4. p99 over 2,000 for both. Late 22; 4.9% | 14.2; 25.8; 29.0 |
+| 8,500 jobs | 84; about 5 | Over 2,000 | 44%; about 4% | 40% | 5.4; 6.5; 9.1 |
+
+The limits are counted as in the first run. The last row takes the calm one's.
+
+**6.7 M of the 97 M reads after the cold start were not served.** The lab left 2.9 M unsent in the whole run, as their jobs were 2 s behind. Another 3.6 M were refused, and the examples that we saw say "revoked". We infer that their jobs ended with a backlog. 11,000 were refused as overloaded or for silent peers.
+
+### Where a read's time went, in the third run
+
+Means, in ms. The rest of the slowest reads is mostly the lab's generator.
+
+| Phase | Reads | All | Routes | Dial | The client's queue | Other peers | Network | Units | Fetch | The rest |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Third second | Typical | 165 | 0 | 0 | 50 | 0 | 44 | 53 | 17 | 2 |
+| | Slowest 1% | 14,247 | 1 | 31 | 13,670 | 33 | 111 | 285 | 4 | 112 |
+| Calm | Typical | 6.9 | 0 | 0 | 0.3 | 0 | 5.8 | 0.1 | 0 | 0.7 |
+| | Slowest 1% | 14,363 | 0 | 469 | 12,354 | 117 | 63 | 504 | 1 | 854 |
+| Surge | Typical | 24 | 0 | 0 | 1.4 | 0 | 16 | 5.3 | 0.2 | 2 |
+| | Slowest 1% | 19,805 | 1 | 144 | 17,508 | 573 | 30 | 772 | 3 | 777 |
+| 8,500 jobs | Typical | 39 | 0 | 0 | 6 | 0 | 11 | 20 | 0.2 | 2 |
+| | Slowest 1% | 14,893 | 2 | 124 | 13,617 | 51 | 20 | 202 | 1 | 877 |
+
+### What the machines did, in the third run
+
+| Phase | Role | Computing | Sending | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Third second | Readers; servers; grantors | 16; 15; 17 | 32; 33; 26 | 0 | 9; 11; 5 | 43; 41; 52 |
+| 3 to 15 s | | 15; 11; 22 | 30; 27; 23 | 0 | 10; 12; 15 | 45; 51; 39 |
+| Calm | | 16; 12; 13 | 31; 29; 20 | 0; 0; 1 | 9; 8; 25 | 45; 51; 41 |
+| Surge | | 20; 13; 13 | 35; 32; 19 | 0; 0; 1 | 9; 9; 25 | 36; 46; 42 |
+| 8,500 jobs | | 16; 10; 16 | 30; 26; 23 | 0 | 8; 9; 20 | 48; 55; 41 |
+| Plain | Readers; servers | 12; 9 | 35; 33 | 0 | 11; 12 | 42; 46 |
+
+Readers and servers lost about half as much to their hosts as in the first run. The grantors' mean hides this:
+
+| Per cent stolen | 0 to 3 s | 3 to 15 | 15 to 60 | Calm | Surge | 8,500 jobs | Packets a second: calm; 8,500 jobs |
+|---|---|---|---|---|---|---|---|
+| A follower | 2 | 5 | 3 | 4 | 3 | 0 | 92,000; 120,000 to 150,000 |
+| The leader | 15 | 22 | 24 | 14 | 15 | 10 | 109,000; about 110,000 |
+| The other follower | 2 | 17 | 46 | 58 | 57 | 48 | 58,000; about 80,000 |
+
+### Why the last were last, in the third run
+
+- **Readers on starved machines** were again the last three when calm, with 44 to 65% stolen. But they no longer explain the tail: the 120 readers' machines with under 5% stolen were 5.4% late.
+- **The busiest servers.** The worst three had 17% of the slowest reads when calm, with 3 to 4 times the mean work and at most 5% stolen. In the first run the worst had 1.3%.
+- **Streams.** Transcoders were late 17% of the time when calm, and renderers 10%.
+
+## What is the hosts', and what is ours
+
+**The hosts': two of the three grantors were starved.** Late reads had fallen to 24% by the fifth second. They rose to 67% when the leader's stolen time reached 38%, at 7 s. They had fallen to 12% again at 25 s, and rose to 55% when the leader and a follower lost 40 and 50% together. The plain server needs no grantor, so its figures do not have this.
+
+**Ours: the load was spread badly from the first second.** By hash, the busiest of 400 servers would get 1.7 to 2.4 times the mean, and none would be idle.
+
+| Seconds | Servers under a tenth of the mean reads | Over twice the mean | Their share of the reads |
+|---|---|---|---|
+| 1 to 7 | 114 | 66 | 53% |
+| 15 to 26 | 17 | 51 | 41% |
+| Calm | 2 | 25, up to 6.1 times | 19% |
+
+It did not follow the machines: two servers on one machine were unrelated (a rank correlation of 0.0 to 0.1), and so nearly were load and stolen time. The favourites changed, and the busiest when calm had been nearly idle for the first 25 s.
+No distance was recorded, so **the cause is inferred**, from the code and the trials below. A new job knows its [distance](sites.md) from one handshake, and a round trip to the leader took 7.5 ms at the median and 18 at p90. Two rules then go wrong:
+
+1. Routes named the mirrors whose own readings were within 3 ms of the best match. For a slow handshake, those are the few that read highest.
+2. A job that seemed 20 ms from all its mirrors dialed one, found it near, and took the rest for another site's. It kept to one depot. On the machines, moves between peers were 7 for each 100 reads at first, and 25 later. So we take the 24 when calm for three depots in use, and no fault.
+
+**Ours, less surely: pulses tie a peer to a starved grantor.** 20% of calm reads waited for units. A wait that a check ended took 46 ms at the median, which is not a check's round trip. By server's machine, that median was 28 ms at the best tenth and 84 at the worst, and it hardly followed the machine's own load or stolen time. Which peers pulsed, and at which grantor, was not recorded.
+
+**Not traced:** with 500 new jobs a second, late reads doubled while the hosts took no more. Revocations then took 340 to 680 ms at the median, against 35 to 62 between 40 and 72 s. The one healthy follower's packets came near what filled a tunnel in the first run. Nothing points to the pacing of readers, but nothing recorded it either.
+
+## The trials
+
+The commit "Try remedies for noisy distances and a starved grantor, behind a variable" has them, and `scripts/trial-noise`. Both models run on paused clocks. Each cell has three seeds.
+
+### Noisy distances: mended
+
+The simulated farm had 130 cold mirrors and 120 jobs. Packets took as long as ever, and only the readings were noisy: 1 ms plus a mean of 1.5 from a mirror to a grantor, 3 plus 6 from a job, and 2 plus 3 to a mirror. Those are guesses. Cells are the per cent late.
+
+| Design | 300 µs a packet: first 2 s | From 3 to 5 s | 450 µs: first 2 s | From 3 to 5 s |
+|---|---|---|---|---|
+| No noise | 2.4; 2.7; 2.2 | 0.02; 0.2; 0.05 | 22; 22; 24 | 0.4; 0.07; 0.3 |
+| Noise, with the run's rules | 22; 24; 22 | 1.4; 2.3; 3.5 | 50; 44; 48 | 35; 20; 28 |
+| A dial that disproves the routes' bound excuses the other peers | 24; 20; 21 | 1.5; 1.2; 1.8 | 49; 46; 48 | 35; 18; 27 |
+| The grantor stores any distance up to 8 ms as 0 | 2.6; 15; 9.7 | 0.09; **11**; 1.1 | 23; 35; 30 | 0.4; 10; 1.8 |
+| Only the ranking takes those as 0 | 3.5; 9.9; 5.5 | 0.06; 0.1; 0.5 | 23; 27; 26 | 1.1; 2.4; 2.0 |
+| **That, and the excuse** | 2.7; 5.1; 3.9 | 0.03; 0.07; 0.06 | 25; 25; 27 | 1.0; 1.3; 0.8 |
+
+Storing 0 was our first choice, and one seed was five times worse for it. Probably a lone mirror that read 9 ms then looked like a site of its own. The bounds now stay true.
+The farm's busiest mirror passed only 2.3 times the mean packets with noise, and none was idle. So it shows the harm, but not all of the machines' skew. **The mend has not run on the machines.**
+A mirror that reads over 8 ms is still named to every job with a slow handshake, and noise at a far site still meets steps of 3 ms.
+
+### Pulses: not mended
+
+[The fleet](a-fleet-on-a-paused-clock.md) had 400 peers and cards of 50,000 packets. One follower then stopped for 30 ms in each 50, with half its card. The fleet's runs differ even with one seed, so rows with two series give both.
+
+| Design | Calm: p99 | Surge: p99 | Surge: % late | On cards of 35,000 packets |
+|---|---|---|---|---|
+| As it is | 88; 150; 165, and 87; 223; 134 | 308; 413; 350, and 174; 297; 340 | 2.4; 3.8; 2.3, and 0.7; 2.3; 2.3 | The test passed 4 times of 6 |
+| No pulses | 37; 41; 44 | 69; 50; 54 | 0; 0; 0 | It fails. [A failover was 26 to 31% late](one-packet-each-way.md#the-designs) |
+| Checks leave the peer's own grantor whenever it owes one | 70; 62; 56 | 57; 84; 68 | 0.1; 0.09; 0.09 | It fails |
+| After 20 ms | 60; 50; 62, and 63; 58; 77 | 63; 106; 66, and 62; 66; 83 | 0.07; 0.1; 0.05, and 0.1; 0.05; 0.1 | It fails, with 5,000 packets more for 2,000 fewer checks |
+| After 50 ms | 60; 96; 89 | 220; 207; 96 | 1.2; 1.1; 0.06 | It passed 3 times of 3 |
+
+So beside a starved follower, pulses make the surge's p99 about three to eight times longer. A peer stays until its grantor is silent, and its patience grows with that grantor's slowness.
+Each cure that works well gives back what pulses save on weak cards, and the last gains too little to be sure of. A peer should move for good to a grantor that answers sooner. That was not built.
+
+## The run with failures was lost again
+
+`whole-failures.toml` followed on the same fleet, and the lab called it off in its set-up. One server's machine had not made its first copies after 200 s, and its neighbour needed 163. In the run before, their hosts had taken 50 and 66% of their time.
+We had been warned: that run's slowest copy took 192 s, against 24 for half of the machines. We should have raised the limit, or replaced those machines. Why a starved machine copied at only 15 MB/s while half idle was not traced.
+
+This fleet cost 523 core-hours. That made 1,170 of the 1,200 that we had, so nothing could be repeated.
+
+## What stands in the way
+
+- No failure has been played at this size, and the mend for distances has not been.
+- One starved grantor slows the peers that pulse there.
+- 500 new jobs a second double the late reads, for a cause that is not known.
+- A job that has fallen behind stays behind. The client's queue is 86% of the slowest calm reads.
+- The lab records no distances, and not which grantor a peer uses. Either would have replaced an inference above.
+- These hosts cannot judge a p99. A fair run needs grantors' machines that are not starved.
