@@ -135,3 +135,9 @@ Checks were about 20,000 of each grantor's. The rest of the leader's are batches
 | 2; 10 | 7.0 | 94% | 193 | 14; 257 |
 
 The p99 rises with the peers that change their seats, and the peers or the grantors were short of cores in every run. So twelve cores cannot judge that target. We did not show which causes which.
+
+## Its tests did not replay
+
+The loads and the network had seeds, but tokio chose among ready branches with dice of its own. So each run had other figures. In 44 runs here, the test of weak grantors had 0.6 to 4.3% late after the kill, against a limit of 5. On another machine it failed 2 runs of 10, and which check failed was not kept. So the product does cross those limits on some draws.
+
+The three tests now seed the runtime, as the simulation does. Their limits are as they were, and the seed is the first that was tried. Three runs gave the same figures to the last digit.
