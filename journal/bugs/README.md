@@ -70,6 +70,7 @@ Those are model-labelled.
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
 - [A crash lost the last second of the read log](crash-loses-read-log.md)
+- [One starved grantor slows the peers that pulse there](starved-grantor-slows-its-peers.md)
 
 ### The client, and its choice of a peer
 

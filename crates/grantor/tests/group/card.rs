@@ -35,6 +35,8 @@ pub struct Card {
     /// The weighted packets that they have been given.
     pub packets: u64,
     pub noise: Option<Noise>,
+    /// These owners' cards take twice as long.
+    pub slow: BTreeSet<DeviceId>,
     busy_until: BTreeMap<DeviceId, Instant>,
 }
 
@@ -60,7 +62,8 @@ impl Card {
         let mut queued = Duration::ZERO;
         for owner in ends.into_iter().filter(|end| self.owners.contains(end)) {
             let busy_until = self.busy_until.entry(owner).or_insert(now);
-            *busy_until = now.max(*busy_until) + weight * self.cost;
+            *busy_until = now.max(*busy_until)
+                + weight * self.cost * (1 + u32::from(self.slow.contains(&owner)));
             queued += *busy_until - now;
             self.packets += u64::from(weight);
             queued += self.noise.as_mut().map_or(Duration::ZERO, |it| it.tunnel(owner, weight));

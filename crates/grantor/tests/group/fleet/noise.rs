@@ -22,6 +22,8 @@ pub struct Noise {
     random: StdRng,
     packets_a_second: u32,
     decided_at: Instant,
+    /// Machines that stop, and then run, for other mean times.
+    pub worse: BTreeMap<DeviceId, [Duration; 2]>,
     /// What each grantor has passed, bare acknowledgments too.
     pub packets: BTreeMap<DeviceId, u64>,
     /// Each starved machine's present or next stop.
@@ -40,6 +42,7 @@ impl Noise {
             random: StdRng::seed_from_u64(seed),
             packets_a_second,
             decided_at: Instant::now(),
+            worse: BTreeMap::new(),
             packets,
             stops,
             loads,
@@ -84,9 +87,10 @@ impl Noise {
 
     /// To be called each millisecond.
     pub fn steal_time(&mut self) {
-        for stop in self.stops.values_mut().filter(|stop| stop[1] <= Instant::now()) {
-            let from = stop[1] + about(&mut self.random, STOLEN[1]);
-            *stop = [from, from + about(&mut self.random, STOLEN[0])];
+        for (device, stop) in self.stops.iter_mut().filter(|it| it.1[1] <= Instant::now()) {
+            let stolen = self.worse.get(device).unwrap_or(&STOLEN);
+            let from = stop[1] + about(&mut self.random, stolen[1]);
+            *stop = [from, from + about(&mut self.random, stolen[0])];
         }
     }
 
