@@ -196,3 +196,45 @@ Before exact bases, the medians were 135 to 194 ms, and the artists took 0.65 s.
 The old build's first run was working off the backlog of its warm-up.
 
 **Both builds collapse in two runs of three, so the collapse is not new.** The new build held in its one quiet run, and the old one in neither of its two. But [pacing](pacing-a-crowd.md) does not save a machine whose readers and generator are starved too. The slowest 1% then spent 7 to 10 s in the reader's queue. Plain servers carried the same schedule on 16 cores, in the seconds that followed.
+
+## The last pass
+
+a9607423 ran against 62f7646f by the method above, with seed 1532. Each commit used its own lab.
+
+### A starved host
+
+**`peak` was worse in every pair, and collapsed twice.** No run was quiet. The new build had two to three times as much stolen in each pair, which could be the cause or an effect.
+
+| | 62f7646f | a9607423 |
+|---|---|---|
+| Seconds stolen in both scenarios | 82; 53; 77 | 150; 154; 212 |
+| `peak`: verdict | Failed its targets twice; void | Void in all |
+| p50 | 2.2; 1.2; 7.4 | 10; collapsed; collapsed |
+| p99 | 11; 5.9; 45 | 47; collapsed; collapsed |
+| Plain's p99 | 4.1; 3.6; 3.7 | 4.0; 4.2; 3.9 |
+| % late or refused | 0 | 0; **99.7; 99.8** |
+| Short jobs on mirrors: p50 | 1.4; 3.3; 1.9 | 2.3; 1.5; 2.6 |
+| p99 | 5.1; 16; 7.3 | 10; 6.4; 9.7 |
+| Times plain after the first burst | 2.1; 6.1; 2.3 | 3.6; 3.3; 3.4 |
+| First reads, p99 | 8.1; 11.5; 8.5 | 13.6; 9.5; 11.5 |
+
+Plain servers carried the same schedule after each collapse. The slowest reads spent 7 s in [the reader's queue](a-swamped-reader.md).
+
+Six scenarios across sites showed no clear change from the new ranking of distances: `own_mirrors`, `far_cache`, `cold_caches`, `first_read`, `one_leaf` and `far_leader`. Each build once had a grant's mean over 40 ms before the lead moved (40.6 and 44.1). One later job of the new build took 2.2 round trips, and not 1.2.
+
+### A quiet one
+
+So `peak` was played again on another machine of 32 cores, the new build first, with no plain servers. Its host took under 0.3 s from each run.
+
+| | 62f7646f | a9607423 |
+|---|---|---|
+| p50 | 0.59; 0.62; 0.64 | 0.57; 0.56; 0.64 |
+| p99 | 1.5; 1.9; **8.1** | 1.5; 1.5; 1.8 |
+| p99.9 | 3.4; 6.1; 32 | 3.6; 3.5; 6.4 |
+| Seconds of processor time | 179; 202; 201 | 171; 169; 188 |
+
+No read was late. The new build asks for no more processor time than the old one.
+
+### The fault check
+
+[The independent check](../testing/nemesis/README.md) played a9607423 for 60 s in each of seven runs at once, with new seeds (41001 to 41007): `whole`, `all-new`, `everything` with pulses, `credit` with syncs of 5 ms, `on-demand`, `windows` and the studio's. All passed, through 463 faults, and the worst leak was 56. The liar and the planted controls were not played.
