@@ -85,3 +85,7 @@ So a test that lacks something fails, unless `scripts/test` has named a file in 
 
 Eighteen could never fail the run. Six went with their bugs, and one no longer needs luck. The other eleven show a wait or a race, so they may pass. They now fail the run if they break or their set-up fails.
 At first running out of time failed it too, and one did so at a load of 500, so that is excused again.
+
+## At release 0.8
+
+At 935386d1 the whole passed in 19 minutes 9 seconds, with the dependencies already built. From nothing, 62f7646f took 21 minutes 13 seconds, so the aim of 20 is missed there. The steps take about 27,000 s of processor time, of which the sweep has 10,600 and Rust's tests 6,600. That alone is 14 minutes of 32 cores.

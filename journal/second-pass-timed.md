@@ -235,6 +235,17 @@ So `peak` was played again on another machine of 32 cores, the new build first, 
 
 No read was late. The new build asks for no more processor time than the old one.
 
+Then five times each on a fresh machine, again with the new build first:
+
+| | 62f7646f | a9607423 |
+|---|---|---|
+| Seconds that the cores waited for the host | 0.5; 3.5; 1.0; 1.4; 1.7 | 0.5; 0.3; 5.5; 17.7; 4.8 |
+| p50 | 1.05; 1.09; 1.05; 1.09; 1.12 | 1.09; 1.02; 1.09; 1.47; 1.22 |
+| p99 (target 5) | 3.1; 4.4; 3.0; 3.3; 3.3 | 3.3; 3.1; 3.3; **7.0**; 3.7 |
+| Plain's p99 | 3.7; 4.4; 4.0; 3.8; 3.8 | 3.7; 3.4; 4.5; 4.0; 3.8 |
+
+The medians are equal, and no read was late. So we take the collapses for the starved host's. The two builds were never compared under equal starvation, which would settle it.
+
 ### The fault check
 
 [The independent check](../testing/nemesis/README.md) played a9607423 for 60 s in each of seven runs at once, with new seeds (41001 to 41007): `whole`, `all-new`, `everything` with pulses, `credit` with syncs of 5 ms, `on-demand`, `windows` and the studio's. All passed, through 463 faults, and the worst leak was 56. The liar and the planted controls were not played.
