@@ -248,4 +248,6 @@ The medians are equal, and no read was late. So we take the collapses for the st
 
 ### The fault check
 
-[The independent check](../testing/nemesis/README.md) played a9607423 for 60 s in each of seven runs at once, with new seeds (41001 to 41007): `whole`, `all-new`, `everything` with pulses, `credit` with syncs of 5 ms, `on-demand`, `windows` and the studio's. All passed, through 463 faults, and the worst leak was 56. The liar and the planted controls were not played.
+[The independent check](../testing/nemesis/README.md) played a9607423 for 60 s in each of seven runs at once, with new seeds (41001 to 41007): `whole`, `all-new`, `everything` with pulses, `credit` with syncs of 5 ms, `on-demand`, `windows` and the studio's. All passed, through 463 faults, and the worst leak was 56.
+
+`liar.patch` still applied, but had not compiled since the ledger's files moved. CI only sees that it applies. With two paths mended, `liar` passed, and four controls each failed the checks that they must: `no-forfeit`, `free-credit`, `no-freeze` and `no-quorum`. The other controls were not played.
