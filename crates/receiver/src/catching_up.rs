@@ -75,9 +75,7 @@ fn take_away(
 fn take_one_away(store: &Store, path: &SharePath, had: &Had) -> io::Result<bool> {
     let find = || Spot::find(&store.layout, &path.into());
     let spot = find()?;
-    if spot.seen().is_none() {
-        return Ok(true);
-    }
+    let Some(seen) = spot.seen() else { return Ok(true) };
     let has_a_writer = |file: &File| is_open_for_writing(file) == Some(true);
     let mut opened = None;
     let is_untouched = match spot.found(|_| !had.is_a_folder(), &mut None)? {
@@ -96,7 +94,7 @@ fn take_one_away(store: &Store, path: &SharePath, had: &Had) -> io::Result<bool>
     if !is_untouched || find()?.seen() != spot.seen() {
         return Ok(false);
     }
-    let kept = replaced_name(path, store.group, &store.area.share);
+    let kept = replaced_name(path, seen, store.group, &store.area.share);
     rename_if_free(spot.at(), spot.beside(&kept))?;
     // A save may have begun just before the rename. One that has ended by now has dated the file.
     if opened.as_ref().is_some_and(has_a_writer) || !spot.is_unchanged_as(&kept)? {

@@ -12,6 +12,8 @@ use countdown_model::delivery::{Content, REPLACED_PREFIX, STAGED_PREFIX, end_in_
 use countdown_model::{CapId, GroupId, Name, SharePath};
 use serde::{Deserialize, Serialize};
 
+use crate::notes::Seen;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hidden {
     /// From the top, as the disk spells it.
@@ -50,13 +52,14 @@ pub fn stager_of(name: &str) -> Option<CapId> {
     name.strip_prefix(STAGED_PREFIX)?.rsplit_once('-')?.1.parse().ok()
 }
 
-/// A new name for the file that a delivery replaces at `path`.
-pub fn replaced_name(path: &SharePath, group: GroupId, share: &Name) -> String {
+/// A new name for the file that a delivery has `seen` at `path`, and replaces.
+pub fn replaced_name(path: &SharePath, seen: Seen, group: GroupId, share: &Name) -> String {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let random = rand::random::<u64>();
     format!(
-        "{REPLACED_PREFIX}{}-{seconds}-{random:016x}{}",
+        "{REPLACED_PREFIX}{}-{seconds}-{random:016x}{}{}",
         end_in_hidden_names(path),
+        digest_of(seen),
         mark_of(group, share)
     )
 }
@@ -83,6 +86,12 @@ pub fn search(top: &Path, matches: impl Fn(&str) -> bool) -> Vec<PathBuf> {
         }
     }
     found
+}
+
+/// It shows whether a program that had the file open has written to it under its hidden name.
+fn digest_of(Seen { size, modified: (seconds, nanoseconds) }: Seen) -> String {
+    let digest = blake3::hash(format!("{size} {seconds} {nanoseconds}").as_bytes());
+    format!("_{}", &digest.to_hex()[..12])
 }
 
 fn mark_of(group: GroupId, share: &Name) -> String {

@@ -285,7 +285,7 @@ impl Plan {
             spot.require_leave_to_rename()?;
         }
         if *verdict != Verdict::Repeat || lacks_folders {
-            let kept = || replaced_name(path.path(), store.group, &store.area.share);
+            let kept = |seen| replaced_name(path.path(), seen, store.group, &store.area.share);
             let removes_folder = judged.found == Found::Folder;
             let step = Step {
                 cap,
@@ -293,7 +293,7 @@ impl Plan {
                 path: path.clone(),
                 action,
                 staged: change.staged.clone(),
-                replaces: spot.seen().filter(|_| !removes_folder).map(|seen| (seen, kept())),
+                replaces: spot.seen().filter(|_| !removes_folder).map(|seen| (seen, kept(seen))),
                 removes_folder,
                 is_news: false,
                 is_a_chmod: false,

@@ -150,15 +150,17 @@ impl Library {
         if let Some(file) = last.iter().flatten().find_map(|it| read(version, it).ok()) {
             return Ok(Search::Found(file));
         }
+        // Whoever has published since, and wherever this device has that version's file.
+        let kept = spelled.iter().filter(|_| may_be_edited(version, &copy));
+        let kept = kept.flat_map(|it| replaced::candidates(&copy, wanted.path, it));
+        if let Some(file) = kept.into_iter().find_map(|it| read(version, &it).ok()) {
+            return Ok(Search::Found(file));
+        }
         let is_cause = |it: &_| may_be_edited(version, &copy) && supersedes(it, wanted.path, &copy);
         let Some(newest) = newest.filter(is_cause) else {
             let moved = renamed::on_disk(&copy, wanted.path).and_then(|it| read(version, &it).ok());
             return Ok(moved.map_or(Search::Failed(copy, fault), Search::Found));
         };
-        let mut kept = spelled.iter().flat_map(|it| replaced::candidates(&copy, wanted.path, it));
-        if let Some(file) = kept.find_map(|it| read(version, &it).ok()) {
-            return Ok(Search::Found(file));
-        }
         let moved = renamed::copy_of(wanted.file, version, &newest);
         Ok(moved.and_then(|it| read(&newest, &it).ok()).map_or(Search::Superseded, Search::Found))
     }
