@@ -488,7 +488,7 @@ fn a_mount_that_died_with_its_janitor_is_replaced_or_unmounted() {
     cluster.share(&[("f", 10)]);
     let kill_both = |mut mount: Mount| {
         assert_eq!(mount.read("f").unwrap(), noise("f", 10));
-        kill_process(child_of(mount.process.pid()), Signal::KILL).unwrap();
+        kill_process(janitor_of(mount.process.pid()), Signal::KILL).unwrap();
         mount.process.kill();
         assert_eq!(errno(mount.names("")), Errno::NOTCONN);
     };
@@ -613,10 +613,12 @@ fn errno<T>(result: io::Result<T>) -> Errno {
     Errno::from_io_error(&result.err().expect("it should fail")).unwrap()
 }
 
-pub fn child_of(parent: Pid) -> Pid {
+/// The shell that unmounts after a mount's death. The mount may also have started the cache's purge.
+pub fn janitor_of(parent: Pid) -> Pid {
     let parent = format!("\nPPid:\t{}\n", parent.as_raw_nonzero());
     let child = fs::read_dir("/proc").unwrap().flatten().find(|process| {
-        fs::read_to_string(process.path().join("status")).is_ok_and(|text| text.contains(&parent))
+        let text = |file| fs::read_to_string(process.path().join(file)).unwrap_or_default();
+        text("status").contains(&parent) && text("cmdline").contains("\0unmounter\0")
     });
     Pid::from_raw(child.unwrap().file_name().to_str().unwrap().parse().unwrap()).unwrap()
 }

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::common::{BINARY, Cluster, Process, Ran, eventually, write};
-use crate::mount::{Unmounts, child_of, make_frames};
+use crate::mount::{Unmounts, janitor_of, make_frames};
 
 const FRAMES: usize = 48;
 
@@ -59,7 +59,7 @@ fn unmount_tells_of_refusals_and_of_a_mount_that_cannot_say() {
     drop(first);
 
     let mut second = mount();
-    kill_process(child_of(second.pid()), Signal::KILL).unwrap();
+    kill_process(janitor_of(second.pid()), Signal::KILL).unwrap();
     second.kill();
     assert!(agent.refused(1, "unmount mnt --check").contains("had died"));
     assert_eq!(fs::read_dir(cluster.path("mnt")).unwrap().count(), 0);
@@ -133,7 +133,7 @@ os.execv(sys.argv[1], sys.argv[1:])"#;
     let mount = Pid::from_raw(result["pid"].as_i64().unwrap() as i32).unwrap();
 
     File::open(cluster.path("lock")).unwrap().try_lock().expect("the job's lock is free");
-    for pid in [mount, child_of(mount)] {
+    for pid in [mount, janitor_of(mount)] {
         let text = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap();
         assert_eq!(fs::read_link(format!("/proc/{pid}/cwd")).unwrap().to_str(), Some("/"));
         assert_eq!(rustix::process::getsid(Some(pid)), Ok(mount));

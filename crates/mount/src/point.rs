@@ -142,7 +142,8 @@ fn detach(folder: &Path) -> io::Result<()> {
     let [program, options] = detach_words();
     let output = helper(program).arg(options).arg(folder).output();
     let output = output.map_err(|error| io::Error::other(format!("{program}: {error}")))?;
-    if output.status.success() {
+    // A dead mount's unmounter may have been sooner.
+    if output.status.success() || !is_mounted(folder)? {
         return Ok(());
     }
     Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim_end().to_owned()))
@@ -201,4 +202,14 @@ fn real_path(folder: &Path) -> io::Result<PathBuf> {
 
 fn invalid(why: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mount_that_another_has_just_detached_is_no_failure() {
+        detach(tempfile::tempdir().unwrap().path()).unwrap();
+    }
 }
