@@ -99,7 +99,8 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     let (home, own_grants) = (Home::new(home), Default::default());
     let context = Context { home, dial_from: cli.dial_from, out, ends_access, own_grants };
 
-    let runtime = threads::runtime(cli.command.is_one_reader())?;
+    let serves_shares = matches!(cli.command, commands::Command::Serve(_));
+    let runtime = threads::runtime(cli.command.is_one_reader(), serves_shares)?;
     let result = runtime.block_on(cli.command.run(&context));
     Home::finish_writes();
     // A server may be in the middle of hashing a large file. That can simply be done again. Idle threads

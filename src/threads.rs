@@ -4,6 +4,7 @@ use std::sync::RwLock;
 use std::thread::{Builder as ThreadBuilder, available_parallelism, scope};
 
 use anyhow::{Result, bail};
+use countdown_host::blocking::POOL_THREADS;
 use countdown_model::Refusal;
 use tokio::runtime::{Builder, Runtime};
 
@@ -13,20 +14,24 @@ const SPARE_THREADS: usize = 4;
 const READERS_WORKERS: usize = 8;
 
 /// A worker for each core, or just one if that would leave too few threads for the rest.
-pub fn runtime(is_one_reader: bool) -> Result<Runtime> {
+pub fn runtime(is_one_reader: bool, serves_shares: bool) -> Result<Runtime> {
     if !can_start(SPARE_THREADS + 1) {
         let why = "this process may start too few threads; raise `ulimit -u`, or its container's limit on processes";
         bail!(Refusal::LocalFault(why.into()));
     }
     let mut builder = Builder::new_multi_thread();
+    builder.enable_all();
+    if serves_shares {
+        builder.max_blocking_threads(POOL_THREADS);
+    }
     let has_many_cores = available_parallelism().is_ok_and(|it| it.get() > READERS_WORKERS);
     if is_one_reader && has_many_cores && std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
         builder.worker_threads(READERS_WORKERS);
     }
-    if let Some(runtime) = builder.enable_all().build().ok().filter(|_| can_start(SPARE_THREADS)) {
+    if let Some(runtime) = builder.build().ok().filter(|_| can_start(SPARE_THREADS)) {
         return Ok(runtime);
     }
-    Ok(Builder::new_multi_thread().worker_threads(1).enable_all().build()?)
+    Ok(builder.worker_threads(1).build()?)
 }
 
 fn can_start(threads: usize) -> bool {

@@ -23,7 +23,6 @@ use countdown_wire::Standby;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use serde_json::json;
-use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::context::Context;
@@ -145,13 +144,12 @@ impl Serve {
             let standby = Standby::new(context.tls()?, peer.entrance());
             let page = async || {
                 // It reads the withdrawn files again, and their disk may hang.
-                let library = library.clone();
-                let count = || spawn_blocking(move || Some(library.problems().ok()?.len()));
-                let withdrawn = OptionFuture::from((!peer.disk_hangs()).then(count)).await;
+                let withdrawn =
+                    if peer.disk_hangs() { None } else { replicator.withdrawn_files().await };
                 metrics::of_peer(
                     &peer.stats(),
                     &on_demand.stats(),
-                    withdrawn.and_then(|it| it.ok()?),
+                    withdrawn.map(|it| it.len()),
                     standby.relays(),
                     replicator.failures().len(),
                 )
@@ -199,7 +197,7 @@ impl Serve {
 /// The monitoring port shows no names, so it leaves those to other tools.
 fn check_disks(peer: &Peer, replicator: &Replicator) -> Result<(), String> {
     if peer.disk_hangs() {
-        return Err("a disk does not answer its reads".into());
+        return Err("a disk does not answer".into());
     }
     if replicator.failures().iter().any(|it| matches!(it, Refusal::LocalFault(_))) {
         return Err("it cannot store a copy; `countdown mirror list` says why".into());

@@ -15,7 +15,7 @@ use crate::following::library;
 use crate::true_copies::shell;
 
 /// A device's home that has been moved behind a server, as to a NAS.
-pub struct RemoteHome(Process);
+pub struct RemoteHome(pub Process);
 
 impl RemoteHome {
     /// `None` if the test must be skipped. The device must not be running.

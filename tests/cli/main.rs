@@ -25,6 +25,7 @@ mod gateway;
 mod guides;
 mod history;
 mod hosts;
+mod hung_shares;
 mod job_folders;
 mod lifetimes;
 mod living;

@@ -2,6 +2,7 @@
 //! boot's identity, locks in the runtime folder, dedicated threads, bounded waits for a disk, the
 //! settings of the allocator and of descriptors, and who is writing to a file.
 
+pub mod blocking;
 pub mod deep;
 pub mod descriptors;
 pub mod disk_queue;
@@ -13,6 +14,7 @@ pub mod heap;
 pub mod machine;
 pub mod mounts;
 pub mod private_view;
+pub mod probes;
 pub mod process;
 pub mod room;
 pub mod stalls;

@@ -3,8 +3,11 @@
 //! A device files a share's bytes under its name and its number. A restored group has forgotten the
 //! shares made after its backup, and gives those names and numbers to whoever asks first. That
 //! member could publish the old root, appoint this device, and be served another owner's files.
+//!
+//! A review may move numbers between shares, so it holds the home's lock alone. Any other change shares
+//! that lock, and holds one of its own share's. So a store that hangs holds up no other share's record.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::ControlFlow;
@@ -12,10 +15,12 @@ use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
 use countdown_content::Library;
+use countdown_host::blocking::on_own_thread;
 use countdown_host::{durable, files};
 use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::aside::set_store_aside;
@@ -28,8 +33,13 @@ use crate::tree_names::{self, TREE};
 use crate::twice::TITLES;
 use crate::{blocking, groups, local, twice};
 
+const HOMES_LOCK: &str = "lock";
+
 /// Stands for the versions of a store that its library does not list.
 pub(crate) const UNLISTED: Hash = Hash([0; 32]);
+
+/// The homes that this process has reviewed, with their groups. A review reads every record.
+static REVIEWED: Mutex<BTreeSet<(PathBuf, GroupId)>> = Mutex::new(BTreeSet::new());
 
 /// A home's record of the owner and number of each share that it has files for.
 pub struct ShareRecords<'a>(&'a Home);
@@ -87,11 +97,25 @@ impl<'a> ShareRecords<'a> {
     /// Stops serving each share that the device's group does not know as it was recorded.
     /// Call it before serving. It asks only if the group has changed.
     pub async fn review(&self, client: &Client) -> Result<(), Refusal> {
-        if self.folder().exists() {
-            let _alone = self.lock().await?;
+        let group = client.group().roster().group;
+        let are_settled = move |it: &ShareRecords| {
+            if !it.folder().exists() {
+                return Ok(true);
+            }
+            let _no_review = lock(&it.folder(), HOMES_LOCK, File::lock_shared)?;
+            Ok(it.shares()?.iter().all(|name| it.is_settled(name, group)))
+        };
+        if !self.behind_locks(are_settled).await? {
+            let _alone = self.behind_locks(|it| lock(&it.folder(), HOMES_LOCK, File::lock)).await?;
             self.review_alone(client).await?;
         }
+        REVIEWED.lock().insert((self.folder(), group));
         Ok(())
+    }
+
+    /// Whether a review would leave the share's record as it is.
+    fn is_settled(&self, name: &Name, group: GroupId) -> bool {
+        self.load(name).is_ok_and(|record| record.is_none_or(|it| it.group == group))
     }
 
     /// Call it before binding a version of the share, or using this device's copy. A copy that was
@@ -103,9 +127,11 @@ impl<'a> ShareRecords<'a> {
         id: ShareId,
         owner: &Name,
     ) -> Result<(), Refusal> {
-        let _alone = self.lock().await?;
-        self.review_alone(client).await?;
         let group = client.group().roster().group;
+        if !REVIEWED.lock().contains(&(self.folder(), group)) || !self.is_settled(name, group) {
+            self.review(client).await?;
+        }
+        let _alone = self.behind_locks(with(name, |it, name| it.lock_share(name))).await?;
         let earlier = self.load(name)?;
         let origin = match earlier.as_ref().filter(|it| it.id == Some(id)).and_then(|it| it.origin)
         {
@@ -126,7 +152,7 @@ impl<'a> ShareRecords<'a> {
         };
         match &earlier {
             Some(earlier) if earlier.owner != record.owner => {
-                set_store_aside(self.0, name, &self.versions_at_hand(name)?)?
+                self.on_disk(with(name, |it, name| it.set_store_aside(name))).await?
             }
             Some(earlier) => {
                 // Release 0.4 listed only the newest of the versions that a restore had lost.
@@ -137,7 +163,8 @@ impl<'a> ShareRecords<'a> {
             // A home from a backup may be older than its store.
             None => record.is_after_restore |= self.stored_versions(name, id).await == [UNLISTED],
         }
-        let is_new_store = record.is_after_restore && !marker(self.0, name, group).exists();
+        let is_marked = with(name, move |it, name| marker(it.0, name, group).exists());
+        let is_new_store = record.is_after_restore && !self.on_disk(is_marked).await;
         if is_new_store {
             let stored = self.stored_versions(name, id).await;
             record.add_unknown(unknown_roots(client, name, &stored).await?);
@@ -148,7 +175,7 @@ impl<'a> ShareRecords<'a> {
             self.save(name, &record).or_else(|why| if can_wait { Ok(()) } else { Err(why) })?;
         }
         if is_new_store {
-            self.mark(name, group);
+            self.on_disk(with(name, move |it, name| it.mark(name, group))).await;
         }
         // Also for a record that was there: the call that saved it may have failed after that.
         let folder = self.folder();
@@ -209,7 +236,7 @@ impl<'a> ShareRecords<'a> {
         name: &Name,
         roots: &[Hash],
     ) -> Result<(), Refusal> {
-        let _alone = lock(&self.folder()).map_err(local)?;
+        let _alone = self.lock_share(name)?;
         let Some(mut record) = self.load(name)? else { return Ok(()) };
         let roots = HashSet::<_>::from_iter(roots);
         record.unknown.retain(|root| !roots.contains(root));
@@ -345,19 +372,20 @@ impl<'a> ShareRecords<'a> {
             }
         }
         bound.into_iter().try_for_each(|id| unbind(&library, id)).map_err(local)?;
-        set_store_aside(self.0, name, &self.versions_at_hand(name)?)?;
+        self.set_store_aside(name)?;
         twice::remove(self.0, &file(name)).map_err(local)
     }
 
     /// The versions that this device may have fetched files for, the newest first. Those that the
     /// library cannot name are [`UNLISTED`].
     async fn stored_versions(&self, name: &Name, id: ShareId) -> Vec<Hash> {
-        let (library, store) = (self.0.library_dir(), Store(self.0).share(name));
-        if !store.exists() {
-            return Vec::new();
-        }
-        let (own, home, name) = (Store(self.0).own_names(name), self.0.clone(), name.clone());
+        let library = self.0.library_dir();
+        let (home, name) = (self.0.clone(), name.clone());
         let look = move || {
+            let (store, own) = (Store(&home).share(&name), Store(&home).own_names(&name));
+            if !store.exists() {
+                return Some(Vec::new());
+            }
             let library = Library::open(library).ok()?;
             let mut versions = library.versions(id).ok()?;
             // Nothing else in the folder would ever be deleted or replaced.
@@ -377,7 +405,11 @@ impl<'a> ShareRecords<'a> {
     }
 
     /// Makes the share's store, unless there is one, as one with no later work.
-    pub(crate) fn begin_store(&self, name: &Name) -> Result<(), Refusal> {
+    pub(crate) async fn begin_store(&self, name: &Name) -> Result<(), Refusal> {
+        self.on_disk(with(name, |it, name| it.make_store(name))).await
+    }
+
+    fn make_store(&self, name: &Name) -> Result<(), Refusal> {
         match self.load(name)? {
             Some(record)
                 if record.is_after_restore
@@ -390,9 +422,32 @@ impl<'a> ShareRecords<'a> {
         }
     }
 
-    async fn lock(&self) -> Result<File, Refusal> {
-        let folder = self.folder();
-        blocking(move || lock(&folder)).await.map_err(local)
+    fn set_store_aside(&self, name: &Name) -> Result<(), Refusal> {
+        set_store_aside(self.0, name, &self.versions_at_hand(name)?)
+    }
+
+    /// Waits for a review, and for other changes to this record.
+    fn lock_share(&self, name: &Name) -> Result<[File; 2], Refusal> {
+        let own = lock(&self.folder(), &format!("{name}.lock"), File::lock)?;
+        Ok([own, lock(&self.folder(), HOMES_LOCK, File::lock_shared)?])
+    }
+
+    /// For `work` that waits for those locks, whose holders need the pool.
+    async fn behind_locks<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&ShareRecords) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let home = self.0.clone();
+        on_own_thread(async move || work(&ShareRecords(&home))).await.map_err(local)?
+    }
+
+    /// For `work` that waits for a store's disk.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&ShareRecords) -> T + Send + 'static,
+    ) -> T {
+        let home = self.0.clone();
+        blocking(move || work(&ShareRecords(&home))).await
     }
 
     fn load(&self, name: &Name) -> Result<Option<Record>, Refusal> {
@@ -439,9 +494,20 @@ fn file(name: &Name) -> String {
     format!("{TITLES}/{name}")
 }
 
-fn lock(folder: &Path) -> io::Result<File> {
-    files::private_folder(folder)?;
-    File::create(folder.join("lock")).and_then(|file| file.lock().map(|()| file))
+/// Gives `work` a name that it can take to another thread.
+fn with<T, F: FnOnce(&ShareRecords, &Name) -> T>(
+    name: &Name,
+    work: F,
+) -> impl FnOnce(&ShareRecords) -> T + use<T, F> {
+    let name = name.clone();
+    move |records| work(records, &name)
+}
+
+fn lock(folder: &Path, name: &str, take: fn(&File) -> io::Result<()>) -> Result<File, Refusal> {
+    files::private_folder(folder).map_err(local)?;
+    // NFS gives a shared lock only to a reader.
+    let file = File::options().read(true).append(true).create(true).open(folder.join(name));
+    file.and_then(|file| take(&file).map(|()| file)).map_err(local)
 }
 
 /// Serves those of `versions` that the library still has.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{Client, CopyPace};
-use countdown_content::{Library, Progress};
+use countdown_content::{Library, Problem, Progress};
+use countdown_host::probes;
 use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_on_demand::OnDemand;
@@ -45,6 +46,7 @@ pub struct Replicator {
     pub(crate) pace: Arc<CopyPace>,
     /// Why the last attempt at each copy failed, if it did.
     failures: Arc<Mutex<BTreeMap<Name, Refusal>>>,
+    rereading: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// How many files of an appointment a peer has.
@@ -65,8 +67,8 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        let (stand_in, permits, copying, pace, failures) = Default::default();
-        Self { client, library, home, stand_in, permits, copying, pace, failures }
+        let (stand_in, permits, copying, pace, failures, rereading) = Default::default();
+        Self { client, library, home, stand_in, permits, copying, pace, failures, rereading }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
@@ -82,6 +84,12 @@ impl Replicator {
     /// Why each copy that is behind could not be brought up to date.
     pub fn failures(&self) -> Vec<Refusal> {
         self.failures.lock().values().cloned().collect()
+    }
+
+    /// [`Library::problems`], one call at a time: it reads those files again, and their disk may hang.
+    pub async fn withdrawn_files(&self) -> Option<Vec<Problem>> {
+        let (library, alone) = (self.library.clone(), self.rereading.clone().lock_owned().await);
+        blocking(move || (library.problems().ok(), alone).0).await
     }
 
     /// Keeps every copy whole and up to date, for ever. It looks at the ledger now, each time that
@@ -131,7 +139,7 @@ impl Replicator {
         let records = ShareRecords::new(&self.home);
         records.record(&self.client, name, share.id, &share.creator).await?;
         records.follow_group(name).await?;
-        records.begin_store(name).map(|()| share.creator)
+        records.begin_store(name).await.map(|()| share.creator)
     }
 
     /// Starts a task for each copy that needs one. It waits for none, so no share holds up another.
@@ -222,7 +230,7 @@ impl Replicator {
         };
         let copying = self.copying.of(appointment.share_id);
         let attempt = Attempt::new(&self, &appointment, memory).counting_in(&copying.bytes_done);
-        let _check = match appointment.is_complete() {
+        let mut check = match appointment.is_complete() {
             true => tokio::select! {
                 biased;
                 place = common.turns.queue_check() => place,
@@ -230,18 +238,31 @@ impl Replicator {
             },
             false => None,
         };
-        let _turn = common.turns.take(&appointment.sponsor).await;
-        let _alone = copying.take().await;
+        let mut turn = Some(common.turns.take(&appointment.sponsor).await);
+        // The copies on other disks go on. An owner with a limit has all its stores counted for each copy.
+        let make_way = || {
+            check = None;
+            if appointment.sponsor.bytes.is_none() {
+                turn = None;
+            }
+        };
+        let store = Store(&self.home).place_of(&share);
         let mut latest = common.latest.clone();
         let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
         // Somebody waits for that request, and the ledger ignores reports from before it. A new version
         // is no such request, or a busy share would never be verified.
         let is_asked_anew =
             |it: &Appointment| it.share == share && it.must_verify && it.asked > appointment.asked;
-        let result = tokio::select! {
-            biased;
-            result = attempt.run(moved_on) => result,
-            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, attempt.ended(false)),
+        let work = async {
+            let _alone = copying.take().await;
+            tokio::select! {
+                biased;
+                result = attempt.run(moved_on) => Some(result),
+                _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => None,
+            }
+        };
+        let Some(result) = probes::beside(&store, make_way, Box::pin(work)).await else {
+            return (share, attempt.ended(false));
         };
         match &result {
             Ok(()) => self.failures.lock().remove(&share),
@@ -292,8 +313,7 @@ impl Replicator {
         }
         sleep_until(from).await;
         loop {
-            let library = self.library.clone();
-            let problems = blocking(move || library.problems()).await.unwrap_or_default();
+            let problems = self.withdrawn_files().await.unwrap_or_default();
             let damaged = problems.into_iter().map(|problem| problem.share);
             let lossy = shares.iter().filter(|(it, losses)| self.library.losses(it) != **losses);
             let damaged = damaged.filter(|share| shares.contains_key(share));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use countdown_host::blocking::{Place, Places};
 use countdown_model::consent::Sponsor;
 use countdown_model::limits::OPEN_COPIES;
 use countdown_model::{DeviceId, ShareId};
@@ -17,15 +18,14 @@ const SHARED_TURNS: usize = OPEN_COPIES / 4;
 /// Each owner has one turn of its own, so that no other's stuck work can hold it up.
 #[derive(Clone)]
 pub struct Turns {
-    shared: Arc<Semaphore>,
+    devices: Arc<Places<DeviceId>>,
     checks: Arc<Semaphore>,
-    own: Arc<Mutex<BTreeMap<DeviceId, Arc<Semaphore>>>>,
 }
 
 impl Turns {
     pub fn new() -> Self {
-        let places = |count| Arc::new(Semaphore::new(count));
-        Self { shared: places(SHARED_TURNS), checks: places(SHARED_TURNS), own: Arc::default() }
+        let devices = Arc::new(Places::new(1, SHARED_TURNS));
+        Self { devices, checks: Arc::new(Semaphore::new(SHARED_TURNS)) }
     }
 
     /// For a look at a copy that should be whole, before it asks for a turn. So at a start only a few
@@ -35,24 +35,19 @@ impl Turns {
     }
 
     /// An owner with a limit has only its own turn, so that two copies never count on the same room.
-    pub async fn take(&self, sponsor: &Sponsor) -> Option<OwnedSemaphorePermit> {
-        self.take_for(sponsor.key, sponsor.bytes.is_none()).await
-    }
-
-    /// The device's own turn, or if it `may_share` any that is free sooner.
-    pub async fn take_for(
-        &self,
-        device: DeviceId,
-        may_share: bool,
-    ) -> Option<OwnedSemaphorePermit> {
-        let one = || Arc::new(Semaphore::new(1));
-        let own = self.own.lock().entry(device).or_insert_with(one).clone();
-        tokio::select! {
-            biased;
-            turn = own.acquire_owned() => turn.ok(),
-            turn = self.shared.clone().acquire_owned(), if may_share => turn.ok(),
+    pub async fn take(&self, sponsor: &Sponsor) -> Place {
+        match sponsor.bytes {
+            None => self.devices.take(sponsor.key).await,
+            Some(_) => self.devices.take_own(sponsor.key).await,
         }
     }
+}
+
+/// For devices' requests. Each has one turn of its own for each share, whose store may hang.
+pub type RequestTurns = Places<(DeviceId, ShareId)>;
+
+pub fn for_requests() -> RequestTurns {
+    Places::new(1, SHARED_TURNS)
 }
 
 /// Lets one attempt at a time work on each share's copy.
@@ -93,7 +88,7 @@ mod tests {
     #[test]
     fn an_owner_whose_copies_are_stuck_takes_no_other_owners_turn() {
         let turns = Turns::new();
-        let take = |number, bytes| turns.take(&sponsor(number, bytes)).now_or_never().flatten();
+        let take = |number, bytes| turns.take(&sponsor(number, bytes)).now_or_never();
         let limited = take(1, Some(1));
         assert!(limited.is_some() && take(1, Some(1)).is_none());
         let stuck = Vec::from_iter(std::iter::from_fn(|| take(2, None)));

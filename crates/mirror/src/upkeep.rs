@@ -19,7 +19,7 @@ use crate::calls::{Gains, LONGEST_EXCHANGE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
 use crate::former_links::former_targets;
 use crate::store::Store;
-use crate::turns::Turns;
+use crate::turns::{self, RequestTurns};
 use crate::{LastPublished, Replicator, ShareRecords, WithdrawnList, blocking, while_awaited};
 
 /// Anyone may call, and each call costs the grantors a question.
@@ -78,7 +78,7 @@ impl Replicator {
     /// Answers each request, if the grantors say that its sender may make it. No device's requests
     /// hold up another's.
     pub async fn answer(&self, callers: impl Stream<Item = (Connection, Name, Upkeep)>) {
-        let (turns, open) = (Turns::new(), Mutex::new(HashMap::<DeviceId, usize>::new()));
+        let (turns, open) = (turns::for_requests(), Mutex::new(HashMap::<DeviceId, usize>::new()));
         let judged = callers.map(|(connection, name, request)| async move {
             let authority = self.client.authority(name.clone(), connection.remote).await;
             (connection, name, request, authority)
@@ -110,7 +110,7 @@ impl Replicator {
         connection: &mut Connection,
         (name, authority): (Name, Authority),
         request: Upkeep,
-        turns: &Turns,
+        turns: &RequestTurns,
     ) -> Result<FromMirror, Refusal> {
         let Authority { share, is_owner, is_admin, is_mirror } = authority;
         let is_itself = connection.remote == self.client.group().network().device();
@@ -130,8 +130,8 @@ impl Replicator {
         let fetches = matches!(request, Upkeep::HasFiles { fetches: true, .. });
         let mut _turn = None;
         if !is_short && !fetches && (is_owner || is_admin || is_mirror || is_itself) {
-            let turn = turns.take_for(connection.remote, true);
-            _turn = Gains::default().tell(connection, LONGEST_EXCHANGE, turn).await?;
+            let turn = turns.take((connection.remote, share));
+            _turn = Some(Gains::default().tell(connection, LONGEST_EXCHANGE, turn).await?);
         }
         match request {
             Upkeep::Offer(root) if is_owner => {

@@ -1,23 +1,24 @@
 //! Answers that have to wait for a disk.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_content::{Source, Unserved, Wait};
+use countdown_host::blocking::{Place, Places};
 use countdown_host::disk_queue::Queued;
+use countdown_host::probes;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, ShareId};
 use countdown_scheduler::timing::OVERDUE;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 
 /// One for the file's stored tree, one for its bytes, and one to spare.
 const RETRIES: usize = 3;
-/// The threads that any share may take: half of the runtime's.
+/// The threads that any share may take.
 const COMMON_THREADS: usize = 256;
 /// Those that each share has beside them.
 const OWN_THREADS: usize = 8;
@@ -28,8 +29,7 @@ const STALL: Duration = Duration::from_millis(500);
 /// Shares out the threads that wait for disks, so that a share whose disk hangs leaves some to the
 /// others. It also sees how long they have waited.
 pub struct Threads {
-    common: Arc<Semaphore>,
-    own: Mutex<HashMap<ShareId, Arc<Semaphore>>>,
+    places: Places<ShareId>,
     calls: Arc<Mutex<Calls>>,
 }
 
@@ -44,13 +44,12 @@ struct Calls {
 struct Thread {
     calls: Arc<Mutex<Calls>>,
     number: u64,
-    _permit: OwnedSemaphorePermit,
+    _place: Place,
 }
 
 impl Threads {
     pub fn new() -> Self {
-        let common = Arc::new(Semaphore::new(COMMON_THREADS));
-        Self { common, own: Mutex::default(), calls: Arc::default() }
+        Self { places: Places::new(OWN_THREADS, COMMON_THREADS), calls: Arc::default() }
     }
 
     pub fn is_stalled(&self, share: ShareId) -> bool {
@@ -58,9 +57,10 @@ impl Threads {
         calls.open.values().take_while(|it| it.0.elapsed() >= STALL).any(|it| it.1 == share)
     }
 
-    /// How long the oldest read of any share has been at its disk.
+    /// How long the oldest read of any share, or the oldest probe, has been at its disk.
     pub fn longest_wait(&self) -> Duration {
-        self.calls.lock().open.values().next().map_or(Duration::ZERO, |it| it.0.elapsed())
+        let read = self.calls.lock().open.values().next().map(|it| it.0.elapsed());
+        read.unwrap_or_default().max(probes::longest_wait())
     }
 
     /// Whether operators should hear of it, as readers have given that read up.
@@ -69,18 +69,11 @@ impl Threads {
     }
 
     async fn take(&self, share: ShareId) -> Thread {
-        let new = || Arc::new(Semaphore::new(OWN_THREADS));
-        let own = self.own.lock().entry(share).or_insert_with(new).clone();
-        let taken = tokio::select! {
-            biased;
-            taken = own.acquire_owned() => taken,
-            taken = self.common.clone().acquire_owned() => taken,
-        };
+        let _place = self.places.take(share).await;
         let Calls { open, count } = &mut *self.calls.lock();
         *count += 1;
         open.insert(*count, (Instant::now(), share));
-        let _permit = taken.expect("neither is ever closed");
-        Thread { calls: self.calls.clone(), number: *count, _permit }
+        Thread { calls: self.calls.clone(), number: *count, _place }
     }
 }
 

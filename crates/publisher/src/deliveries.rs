@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Library, LibraryError};
+use countdown_host::blocking::on_own_thread;
 use countdown_mirror::{Awaited, SilentMirrors, find_unmirrored, nudge};
 use countdown_model::delivery::Action;
 use countdown_model::upkeep::AwaitedFile;
@@ -15,8 +16,6 @@ use countdown_publishing::{Excludes, Had, Sharing};
 use countdown_receiver::{Batch, Confirm, Hashes, Lag, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
 use futures::future::join_all;
-use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
 
 use super::Share;
 use super::changes::Undeliverable;
@@ -244,8 +243,7 @@ async fn prompt(client: Client, share: Name) {
 async fn on_a_thread<T: Send + 'static>(
     work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T, Refusal> {
-    let runtime = Handle::current();
-    let done = spawn_blocking(move || runtime.block_on(work())).await;
+    let done = on_own_thread(work).await.inspect_err(|why| tracing::warn!("cannot publish: {why}"));
     done.map_err(|_| Refusal::NoPeer)?.map_err(|error| match error.downcast::<LibraryError>() {
         Ok(error) => error.into(),
         Err(error) => {

@@ -5,29 +5,30 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use countdown_host::Turn;
+use countdown_host::blocking::{InPlace, on_own_thread};
 use countdown_mirror::hold_off_pruning;
 use countdown_model::words::shown;
 use countdown_model::{Name, Refusal};
 use countdown_publishing::take_folders_turn;
 use countdown_wire::Home;
-use tokio::task::spawn_blocking;
 
 /// While this lives, nothing else publishes the share from this home or from the folder, no delivery or
 /// `get` displaces a file in the folder, and this home prunes nothing of the share.
 pub struct PublishingTurn {
     _home: Turn,
-    _folder: Option<Turn>,
+    _folder: InPlace<Option<Turn>>,
     _no_pruning: Turn,
 }
 
 impl PublishingTurn {
     pub async fn take(home: &Home, share: &Name, folder: &Path) -> Result<Self, Refusal> {
         let own = (home.clone(), share.clone(), folder.to_owned());
-        let take = move || -> io::Result<_> {
+        let take = async move || -> io::Result<_> {
             let (home, share, folder) = own;
-            Ok((Turn::take(lock_in(&home, &share)?)?, take_folders_turn(&folder, &share)?))
+            let in_home = Turn::take(lock_in(&home, &share)?)?;
+            Ok((in_home, InPlace::new(take_folders_turn(&folder, &share)?)))
         };
-        let taken = spawn_blocking(take).await.unwrap_or_else(|error| Err(error.into()));
+        let taken = on_own_thread(take).await.flatten();
         let (_home, _folder) = taken.map_err(|error| {
             let why = format!("cannot take a turn at `{}`: {error}", shown(folder));
             match error.kind() {

@@ -14,12 +14,12 @@ use countdown_publishing::Had;
 
 use crate::hidden::replaced_name;
 use crate::owner::{Hashes, Lag, Owner, Publisher, require_disks};
+use crate::placing;
 use crate::planning::Claims;
 use crate::renames::rename_if_free;
 use crate::rules::Found;
 use crate::spot::Spot;
 use crate::store::Store;
-use crate::{disk, placing};
 
 /// For a change's first look. It takes the folder's turn only if something may have to go. Returns [`Lag::shared`].
 pub async fn at(
@@ -46,7 +46,7 @@ pub async fn in_turn(
     if !left.is_empty() {
         let (store, owner) = (store.clone(), owner.clone());
         publisher
-            .note_left(disk::wait_for(move || take_away(&store, &*owner, left)).await?)
+            .note_left(store.disk().wait_for(move || take_away(&store, &*owner, left)).await?)
             .await?;
     }
     Ok(shared)

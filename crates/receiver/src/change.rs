@@ -25,7 +25,7 @@ use crate::rules::{Claim, Found, Verdict};
 use crate::sender::{Sender, Stop};
 use crate::spot::{Hashed, Spot, status_of};
 use crate::staged::Staged;
-use crate::{disk, disowned, old_areas};
+use crate::{disowned, old_areas};
 
 #[derive(Clone)]
 pub struct Change {
@@ -165,7 +165,8 @@ impl Change {
         turn: impl Send + 'static,
     ) -> Result<Self, Stop> {
         let is_resumed = staged.is_resumed();
-        self.staged = disk::wait_for_sync(move || (staged.seal(), turn).0).await?;
+        self.staged =
+            self.sender.store.disk().wait_for_sync(move || (staged.seal(), turn).0).await?;
         if self.staged.is_some() {
             return Ok(self);
         } else if is_resumed {
@@ -401,7 +402,7 @@ impl Change {
                 effect(&mut this).map_err(|it| this.sender.with_path(this.path.path(), it));
             Ok((result?, this))
         };
-        let (result, this) = disk::wait_for(work).await?;
+        let (result, this) = self.sender.store.disk().wait_for(work).await?;
         *self = this;
         result
     }

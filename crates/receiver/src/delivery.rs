@@ -11,7 +11,6 @@ use futures::future::try_join_all;
 use tokio::sync::oneshot;
 
 use crate::change::{Change, Judged, forbidden};
-use crate::disk;
 use crate::fitness::takes_name;
 use crate::rules::Verdict;
 use crate::sender::{Sender, Stop};
@@ -107,7 +106,8 @@ impl Delivery {
     /// the share and who wrote it, and tries and pays for the new folders.
     pub async fn prepare(mut self) -> Result<Self, Refusal> {
         loop {
-            let (this, looked) = disk::wait_for(move || self.look().map(|it| (self, it))).await?;
+            let (this, looked) =
+                self.sender.store.disk().wait_for(move || self.look().map(|it| (self, it))).await?;
             self = this;
             let Look { doubts, folders } = looked?;
             if !doubts.contains(&true) {

@@ -1,35 +1,50 @@
 //! Runs what waits for the disk, and says what its failures mean to a writer.
 
 use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
+use countdown_host::blocking::Places;
+use countdown_host::probes;
 use countdown_model::Refusal;
-use tokio::sync::Semaphore;
 
 use crate::fitness::UNFIT_DISK;
 
-/// Deliveries leave most of the runtime's 512 blocking threads to reads.
-static THREADS: Semaphore = Semaphore::const_new(64);
+static THREADS: LazyLock<Places<Disk>> = LazyLock::new(|| Places::new(8, 64));
 /// Syncs leave some of those to the short steps, which hold units and admit writers.
-static SYNCS: Semaphore = Semaphore::const_new(48);
+static SYNCS: LazyLock<Places<Disk>> = LazyLock::new(|| Places::new(4, 48));
 
 /// The kind of error that stands for a disk that is not mounted.
 pub const MISSING_DISK: ErrorKind = ErrorKind::NotConnected;
 
-/// `work` runs to its end even if the caller is dropped, so a permit in it outlasts its effect.
-pub async fn wait_for<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> Result<T, Refusal> {
-    let thread = THREADS.acquire().await;
-    let work = move || (work(), thread).0;
-    tokio::task::spawn_blocking(work).await.map_err(|_| Refusal::NoPeer)?.map_err(refusal)
-}
+/// The disk under a shared folder, or the home. One that hangs leaves each of the others some threads.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Disk(PathBuf);
 
-/// [`wait_for`], for `work` that syncs a file.
-pub async fn wait_for_sync<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> Result<T, Refusal> {
-    let sync = SYNCS.acquire().await;
-    wait_for(move || (work(), sync).0).await
+impl Disk {
+    pub fn of(folder: &Path) -> Self {
+        Self(folder.into())
+    }
+
+    /// `work` runs to its end even if the caller is dropped, so a permit in it outlasts its effect.
+    pub async fn wait_for<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let thread = THREADS.take(self.clone()).await;
+        let work = move || (work(), thread).0;
+        let done = probes::beside(&self.0, || (), tokio::task::spawn_blocking(work)).await;
+        done.map_err(|_| Refusal::NoPeer)?.map_err(refusal)
+    }
+
+    /// [`Self::wait_for`], for `work` that syncs a file.
+    pub async fn wait_for_sync<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let sync = SYNCS.take(self.clone()).await;
+        self.wait_for(move || (work(), sync).0).await
+    }
 }
 
 /// A writer is told no path of the receiver's.

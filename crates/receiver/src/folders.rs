@@ -12,6 +12,7 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Area;
+use crate::disk::Disk;
 use crate::fitness::{UNFIT_DISK, require_fit};
 use crate::store::Store;
 
@@ -83,8 +84,10 @@ pub(crate) async fn received_into(
     store: &Store,
 ) -> Result<Option<Scope>, Refusal> {
     let (own, home, area) = (client.clone(), home.clone(), &store.area);
-    let (receiving, areas) =
-        tokio::try_join!(client.receiving(), crate::disk::wait_for(move || areas(&own, &home)))?;
+    let (receiving, areas) = tokio::try_join!(
+        client.receiving(),
+        Disk::of(home.path()).wait_for(move || areas(&own, &home))
+    )?;
     let scope = receiving.into_iter().find(|it| it.share == area.share).map(|it| it.scope);
     Ok(scope.filter(|_| {
         areas.get(&area.share).is_some_and(|it| (&it.top, &it.dir) == (&area.top, &area.dir))

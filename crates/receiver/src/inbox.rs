@@ -8,10 +8,10 @@ use countdown_publishing::Excludes;
 use tokio::sync::mpsc;
 
 use crate::batches::Batches;
+use crate::catching_up;
 use crate::delivery::Ready;
 use crate::owner::{Hashes, Owner, Unmirrored};
 use crate::store::Store;
-use crate::{catching_up, disk};
 
 pub struct Inbox {
     pub store: Arc<Store>,
@@ -61,7 +61,7 @@ async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Exclud
         own.layout.forget_spellings();
         own.require_disk().map(|()| own.log.catch_up())
     };
-    disk::wait_for(catch_up).await?;
+    store.disk().wait_for(catch_up).await?;
     let excludes = owner.excludes(&store.area.share, &store.area.top).await;
     excludes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }

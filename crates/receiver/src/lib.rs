@@ -57,19 +57,21 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use countdown_client::Client;
+use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_model::read::FromPeer;
 use countdown_model::upkeep::Upkeep;
 use countdown_model::writing::Receiving;
-use countdown_model::{CapId, DeviceId, Name, Refusal, ShareId, SharePath};
+use countdown_model::{CapId, Name, Refusal, ShareId, SharePath};
 use countdown_peer::{Caller, Peer, Writer};
 use countdown_wire::{Connection, Home};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::timeout;
 
 pub use self::area::Area;
 use self::arrivals::{Arrival, Arrivals};
 pub use self::batch::{Batch, Reverting};
 use self::batches::Batches;
+use self::disk::Disk;
 pub use self::disowned::disown_replaced_files;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
@@ -93,7 +95,14 @@ pub struct Receiver {
     receiving: Batches<(), Arc<[Receiving]>>,
     arrivals: parking_lot::Mutex<BTreeMap<ShareId, Arrivals>>,
     /// By their shared folders and their areas. None is ever dropped, so no area has two.
-    inboxes: tokio::sync::Mutex<BTreeMap<[PathBuf; 2], Arc<Inbox>>>,
+    slots: parking_lot::Mutex<BTreeMap<[PathBuf; 2], Arc<Slot>>>,
+}
+
+/// The place of one area's inbox. Only those who need that area wait for its disk.
+#[derive(Default)]
+struct Slot {
+    inbox: OnceCell<Arc<Inbox>>,
+    sweeping: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Receiver {
@@ -104,8 +113,8 @@ impl Receiver {
             let client = asking.clone();
             async move { Ok(client.receiving().await?.into()) }
         });
-        let (arrivals, inboxes) = Default::default();
-        let receiver = Arc::new(Self { client, home, owner, receiving, arrivals, inboxes });
+        let (arrivals, slots) = Default::default();
+        let receiver = Arc::new(Self { client, home, owner, receiving, arrivals, slots });
         let own = receiver.clone();
         peer.receive_with(Box::new(move |connection, writer| {
             Box::pin(own.clone().serve(connection, writer))
@@ -114,16 +123,30 @@ impl Receiver {
     }
 
     /// Settles what an earlier run has left, and deletes what revoked writers have staged.
-    pub async fn run(&self) -> Infallible {
+    pub async fn run(self: &Arc<Self>) -> Infallible {
         for round in 0.. {
             for area in self.areas().await.unwrap_or_default().into_values() {
-                if let Ok(Some(inbox)) = self.inbox(area).await {
-                    sweep::once(&inbox.store, &self.client, round).await;
-                }
+                self.sweep(area, round).await;
             }
             tokio::time::sleep(sweep::INTERVAL).await;
         }
         unreachable!("the rounds never run out")
+    }
+
+    /// Waits for the grantors, and leaves all that needs the area's disk to a task.
+    async fn sweep(self: &Arc<Self>, area: Area, round: usize) {
+        let (own, slot) = (self.clone(), self.slot(&area));
+        let Ok(alone) = slot.sweeping.clone().try_lock_owned() else { return };
+        let revoked = match slot.inbox.get() {
+            Some(inbox) => sweep::find_revoked(&inbox.store, &self.client, round).await,
+            None => Vec::new(),
+        };
+        tokio::spawn(async move {
+            if let Ok(Some(inbox)) = own.inbox(area).await {
+                sweep::forget_all(&inbox.store, revoked).await;
+            }
+            drop(alone);
+        });
     }
 
     /// Takes a call that is for the receiver, and gives any other back.
@@ -134,28 +157,31 @@ impl Receiver {
         };
         let turn = CALLS.acquire().await;
         tokio::spawn(async move {
-            if let Ok(files) = self.written_in(connection.remote, share, author, &folder).await {
+            let authority = self.client.authority(share.clone(), connection.remote).await;
+            drop(turn);
+            // The asker waits no longer.
+            if authority.is_ok_and(|it| it.is_owner)
+                && let Ok(Ok(files)) =
+                    timeout(ANSWER_LIMIT, self.written_in(share, author, &folder)).await
+            {
                 other_receivers::tell(connection, &files).await.ok();
             }
-            drop(turn);
         });
         None
     }
 
     async fn written_in(
         &self,
-        asker: DeviceId,
         share: Name,
         author: CapId,
         folder: &SharePath,
     ) -> Result<WrittenFiles, Refusal> {
-        if !self.client.authority(share.clone(), asker).await?.is_owner {
-            return Err(Refusal::NotYours);
-        }
         let area = self.areas().await?.remove(&share).ok_or(Refusal::NotHere)?;
         let inbox = self.inbox(area).await?.ok_or(Refusal::NotHere)?;
         let (store, folder) = (inbox.store.clone(), folder.clone());
-        disk::wait_for(move || Ok(disowned::own_files_in(&store.area, &store.log, author, &folder)))
+        store
+            .disk()
+            .wait_for(move || Ok(disowned::own_files_in(&store.area, &store.log, author, &folder)))
             .await
     }
 
@@ -203,22 +229,29 @@ impl Receiver {
 
     async fn areas(&self) -> Result<BTreeMap<Name, Area>, Refusal> {
         let (client, home) = (self.client.clone(), self.home.clone());
-        disk::wait_for(move || areas(&client, &home)).await
+        Disk::of(home.path()).wait_for(move || areas(&client, &home)).await
+    }
+
+    fn slot(&self, area: &Area) -> Arc<Slot> {
+        self.slots.lock().entry([area.top.clone(), area.dir.clone()]).or_default().clone()
     }
 
     /// `None` if the area has not been there since this run began.
     async fn inbox(&self, area: Area) -> Result<Option<Arc<Inbox>>, Refusal> {
-        let (mut inboxes, dir) = (self.inboxes.lock().await, [area.top.clone(), area.dir.clone()]);
-        if !inboxes.contains_key(&dir) {
-            let group = self.client.group().roster().group;
+        let slot = self.slot(&area);
+        let start = async || {
+            let (group, disk) = (self.client.group().roster().group, Disk::of(&area.top));
             let open = move || area.exists().then(|| Store::open(group, area)).transpose();
-            let Some(store) = disk::wait_for(open).await? else { return Ok(None) };
+            let store = Arc::new(disk.wait_for(open).await.map_err(Some)?.ok_or(None)?);
             let (owner, client, home) =
                 (self.owner.clone(), self.client.clone(), self.home.clone());
-            let store = Arc::new(store);
             let publishing = Publishing::start(store.clone(), owner.clone(), client, home);
-            inboxes.insert(dir.clone(), Arc::new(Inbox::start(store, owner, publishing)));
+            Ok(Arc::new(Inbox::start(store, owner, publishing)))
+        };
+        match slot.inbox.get_or_try_init(start).await {
+            Ok(inbox) => Ok(Some(inbox.clone())),
+            Err(None) => Ok(None),
+            Err(Some(refusal)) => Err(refusal),
         }
-        Ok(inboxes.get(&dir).cloned())
     }
 }

@@ -18,10 +18,10 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::area::Area;
+use crate::disowned;
 use crate::log::Log;
 use crate::notes::Written;
 use crate::store::Store;
-use crate::{disk, disowned};
 
 /// So many fit a frame, however long their paths.
 const FILES_PER_FRAME: usize = limits::FRAME_BYTES / (limits::PATH_BYTES + 128);
@@ -57,15 +57,22 @@ impl OtherReceivers {
 
     async fn read_logs(&self, folder: &SharePath) -> Result<WrittenFiles, Refusal> {
         let (store, author, folder) = (self.store.clone(), self.author, folder.clone());
-        disk::wait_for(move || {
-            let Area { top, share, dir, .. } = &store.area;
-            let others = Area::all_in(top, share).filter(|it| it.dir != *dir);
-            let own_files = |area: Area| {
-                Some(disowned::own_files_in(&area, &Log::open(&area.dir).ok()?, author, &folder))
-            };
-            Ok(others.filter_map(own_files).flatten().collect())
-        })
-        .await
+        store
+            .disk()
+            .wait_for(move || {
+                let Area { top, share, dir, .. } = &store.area;
+                let others = Area::all_in(top, share).filter(|it| it.dir != *dir);
+                let own_files = |area: Area| {
+                    Some(disowned::own_files_in(
+                        &area,
+                        &Log::open(&area.dir).ok()?,
+                        author,
+                        &folder,
+                    ))
+                };
+                Ok(others.filter_map(own_files).flatten().collect())
+            })
+            .await
     }
 
     async fn ask_owners(&self, folder: &SharePath) -> Result<WrittenFiles, Refusal> {

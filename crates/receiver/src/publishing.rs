@@ -129,8 +129,12 @@ impl Publishing {
 
         let shared = self.hashes(planning::empty_folders(ready)).await?;
         let all = std::mem::take(ready);
-        self.store.layout.forget_spellings();
-        let (planned, rest) = disk::wait_for(move || Ok(planning::plan(all, &shared))).await?;
+        let store = self.store.clone();
+        let plan = move || {
+            store.layout.forget_spellings();
+            Ok(planning::plan(all, &shared))
+        };
+        let (planned, rest) = self.store.disk().wait_for(plan).await?;
         *ready = rest;
         let mut groups = vec![planned];
         while let Some(group) = groups.pop() {
@@ -165,7 +169,8 @@ impl Publishing {
             }
             if published.is_ok() {
                 let store = self.store.clone();
-                let found = disk::wait_for(move || Ok(settling::lost(&store, &intent))).await;
+                let found =
+                    store.disk().wait_for(move || Ok(settling::lost(&store, &intent))).await;
                 lost = found.unwrap_or_else(|_| vec![SharePath::root()]);
             }
         }
@@ -206,7 +211,7 @@ impl Publishing {
             confirm()?;
             placing::conclude(&store, &intent, &intent.steps, Vec::new()).map(|()| true)
         };
-        disk::wait_for(place).await.unwrap_or(false)
+        self.store.disk().wait_for(place).await.unwrap_or(false)
     }
 
     /// For a group that was not published.
@@ -283,11 +288,13 @@ impl Publishing {
             Vec::from_iter(intent.steps.iter().map(|it| (it.path.path().clone(), it.action)));
         let shared = Arc::new(self.hashes(paths.iter().map(|it| it.0.clone()).collect()).await?);
         let newest = shared.clone();
-        let Settled { placed, remaining, fault } = disk::wait_for(move || {
-            require_disks(&*owner, &store, paths)?;
-            settling::settle(&store, &own, Some(&newest), true)
-        })
-        .await?;
+        let Settled { placed, remaining, fault } = store
+            .disk()
+            .wait_for(move || {
+                require_disks(&*owner, &store, paths)?;
+                settling::settle(&store, &own, Some(&newest), true)
+            })
+            .await?;
         let outcome = fault.map_or(Ok(()), |it| Err(disk::refusal(it)));
         if remaining == intent.steps {
             return outcome;
@@ -298,7 +305,9 @@ impl Publishing {
             publisher.record(in_step).await?;
         }
         let store = self.store.clone();
-        disk::wait_for(move || placing::conclude(&store, &intent, &placed, remaining))
+        store
+            .disk()
+            .wait_for(move || placing::conclude(&store, &intent, &placed, remaining))
             .await
             .and(outcome)
     }
@@ -327,12 +336,14 @@ impl Publishing {
         }
         let shared = self.hashes(notes.iter().map(|it| it.path.clone()).collect()).await?;
         let (store, owner) = (self.store.clone(), self.owner.clone());
-        disk::wait_for(move || {
-            let paths = notes.into_iter().map(|it| (it.path, Action::Write(it.content)));
-            require_disks(&*owner, &store, paths)?;
-            old_notes::settle(&store, Some(&shared)).map(drop)
-        })
-        .await
+        store
+            .disk()
+            .wait_for(move || {
+                let paths = notes.into_iter().map(|it| (it.path, Action::Write(it.content)));
+                require_disks(&*owner, &store, paths)?;
+                old_notes::settle(&store, Some(&shared)).map(drop)
+            })
+            .await
     }
 
     async fn hashes(&self, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {

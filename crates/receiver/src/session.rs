@@ -4,26 +4,26 @@
 use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use countdown_host::blocking::{Place, Places};
 use countdown_model::delivery::{Action, Base, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::DeliveryName;
-use countdown_model::{Refusal, Scope, SharePath, delivery, limits};
+use countdown_model::{Refusal, Scope, ShareId, SharePath, delivery, limits};
 use countdown_peer::Writer;
 use countdown_publishing::Excludes;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::area::Area;
 use crate::change::Change;
 use crate::delivery::{Delivery, Ready, frames_left};
-use crate::disk;
 use crate::inbox::Inbox;
 use crate::partial::{Part, PartialFiles};
 use crate::rules::{Found, require_no_frame};
@@ -34,8 +34,10 @@ use crate::trim::{frames_to_trim, shared_frames};
 
 /// Whole files of one connection that may wait for their sync. Each is open.
 const LANDING: usize = 32;
-/// The same for all connections together.
-static ALL_LANDING: Semaphore = Semaphore::const_new(8 * LANDING);
+/// The same for all connections together, by share.
+static ALL_LANDING: LazyLock<Places<ShareId>> = LazyLock::new(|| Places::new(8, 8 * LANDING - 8));
+/// The conflicts that are being explained, by share. Each takes a thread, and a delivery may have thousands.
+static EXPLAINING: LazyLock<Places<ShareId>> = LazyLock::new(|| Places::new(4, 0));
 /// A writer that is owed nothing and sends no frame for this long is cut off. So is one that takes no reply.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// So many fit a frame, however long they are.
@@ -253,7 +255,7 @@ impl Session {
             Part::Open(staged) => Ok(staged),
             Part::Closed(closed) => {
                 let store = change.sender.store.clone();
-                let opened = disk::wait_for(move || closed.open(&store)).await;
+                let opened = store.disk().wait_for(move || closed.open(&store)).await;
                 opened.map_err(Stop::from).and_then(|it| it.map(Box::new).ok_or(Stop::Busy))
             }
         };
@@ -290,7 +292,10 @@ impl Session {
             let (sender, received) = gate?;
             sender.pay_for_an_answer().await?;
             let shared = shared_frames(&sender, &trim, &received).await?;
-            let left = disk::wait_for(move || frames_to_trim(&sender, &changes, &trim, shared));
+            let left = sender
+                .store
+                .disk()
+                .wait_for(move || frames_to_trim(&sender, &changes, &trim, shared));
             tell_left(id, left.await?, &replies).await;
             Ok(FromReceiver::Done { id })
         }
@@ -334,8 +339,8 @@ impl Session {
         }
     }
 
-    async fn turn_to_land(&self) -> (OwnedSemaphorePermit, SemaphorePermit<'static>) {
-        (turn(&self.landing).await, ALL_LANDING.acquire().await.expect("it is never closed"))
+    async fn turn_to_land(&self) -> (OwnedSemaphorePermit, Place) {
+        (turn(&self.landing).await, ALL_LANDING.take(self.writer.terms.share).await)
     }
 
     fn gate(&self) -> Result<&Gate, Refusal> {
@@ -427,7 +432,13 @@ impl Ticket {
             (Ok(reply), _) => reply,
             (Err(Stop::Busy), _) => FromReceiver::Busy { id: self.id },
             (Err(Stop::Refused(refusal)), _) => refused(refusal),
-            (Err(Stop::Overtaken(it)), Some(sender)) => refused(it.explained_to(sender).await),
+            (Err(Stop::Overtaken(it)), Some(sender)) => {
+                let _place = EXPLAINING.take(sender.writer.terms.share).await;
+                if self.replies.is_closed() {
+                    return;
+                }
+                refused(it.explained_to(sender).await)
+            }
             (Err(Stop::Overtaken(it)), None) => refused(it.refusal),
         };
         self.replies.send(reply).await.ok();
@@ -459,7 +470,7 @@ async fn shared_frames_left(
     changes: Vec<(SharePath, Action)>,
 ) -> Result<Vec<SharePath>, Refusal> {
     let own = sender.clone();
-    let mut left = disk::wait_for(move || frames_left(&own, &changes)).await?;
+    let mut left = sender.store.disk().wait_for(move || frames_left(&own, &changes)).await?;
     if !left.is_empty() {
         let Area { share, top, .. } = &sender.store.area;
         let shared = sender.owner.lag(share, top, left.clone()).await?.shared;

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
+use countdown_host::blocking::InPlace;
 use countdown_host::durable;
 use countdown_model::Hash;
 use countdown_model::delivery::{Content, PIECE_BYTES};
@@ -20,7 +21,7 @@ pub struct Staged {
     store: Arc<Store>,
     place: Hidden,
     _lock: Lock<String>,
-    file: File,
+    file: InPlace<File>,
     content: Content,
     pub length: u64,
     /// Of all its bytes, unless an earlier try wrote some.
@@ -57,7 +58,7 @@ impl Staged {
         let flags = flags | OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let mode = Mode::from_raw_mode(if content.executable { 0o777 } else { 0o666 });
         let file = File::from(rustix::fs::openat(&folder, &place.name, flags, mode)?);
-        let found = file.metadata()?;
+        let (found, file) = (file.metadata()?, InPlace::new(file));
         let length = match found.len() {
             whole if whole == content.size => whole,
             part => part.min(content.size) / PIECE_BYTES * PIECE_BYTES,

@@ -10,7 +10,7 @@ use countdown_model::{CapId, GroupId};
 use parking_lot::Mutex;
 
 use crate::area::Area;
-use crate::disk::MISSING_DISK;
+use crate::disk::{Disk, MISSING_DISK};
 use crate::layout::Layout;
 use crate::locks::Locks;
 use crate::log::Log;
@@ -42,6 +42,11 @@ impl Store {
             old_stagings: old_areas::stagings(&area),
             area,
         })
+    }
+
+    /// Where to run the other methods.
+    pub fn disk(&self) -> Disk {
+        Disk::of(&self.area.top)
     }
 
     pub fn require_disk(&self) -> io::Result<()> {

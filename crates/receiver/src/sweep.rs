@@ -10,27 +10,36 @@ use countdown_model::query::CapState;
 use countdown_model::{CapId, Refusal};
 use rustix::fs::{AtFlags, unlinkat};
 
+use crate::disowned;
 use crate::hidden::stager_of;
 use crate::notes::Entry;
 use crate::spot::names_in;
 use crate::store::Store;
-use crate::{disk, disowned};
 
 pub const INTERVAL: Duration = Duration::from_secs(2);
 /// The most capabilities of each kind that one round asks the grantors about.
 const QUESTIONS: usize = 16;
 
-pub async fn once(store: &Arc<Store>, client: &Client, round: usize) {
+/// Those of this round's capabilities that are revoked. It touches no disk.
+pub async fn find_revoked(store: &Store, client: &Client, round: usize) -> Vec<CapId> {
     let writers = BTreeSet::from_iter(store.log.notes().writers());
     // Those that have never committed come round sooner, as all that they sent is still staged.
     let mut others = BTreeSet::from_iter(store.log.notes().stagers());
     others.extend(store.paid_folders.lock().keys());
     others.extend(store.old_stagings.iter().map(|it| it.0));
+    let mut revoked = Vec::new();
     for cap in slice(&(&others - &writers), round).into_iter().chain(slice(&writers, round)) {
         if is_revoked(client, cap).await {
-            let store = store.clone();
-            disk::wait_for(move || forget(&store, cap)).await.ok();
+            revoked.push(cap);
         }
+    }
+    revoked
+}
+
+pub async fn forget_all(store: &Arc<Store>, revoked: Vec<CapId>) {
+    for cap in revoked {
+        let store = store.clone();
+        store.disk().wait_for(move || forget(&store, cap)).await.ok();
     }
 }
 
