@@ -1,5 +1,8 @@
 //! Grantors that were killed with a log past their last snapshot. `ledger.txt` is what their release
-//! showed when it opened them again. `format3` to `format8` are from `write.rs`.
+//! showed when it opened them again. `format3` to `format9` are from `write.rs`.
+//!
+//! `previews` is from the programs of release 0.8, whose logs were slowed. Its last acknowledged
+//! revocations are only in the previews.
 //!
 //! `alone` and `three` are of format 2, with rings in use and units in transit.
 //! In `three`, the snapshots are at positions 52, 103 and 0. Only `grantor-2` holds the last two
@@ -58,6 +61,17 @@ async fn three_grantors_of_format_7_that_died_with_reserves_out_open_whole() -> 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_grantors_of_format_8_that_died_with_reserves_out_open_whole() -> Result<()> {
     opens_whole_and_carries_on("killed/format8", 3).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_grantors_of_format_9_that_died_with_reserves_out_open_whole() -> Result<()> {
+    opens_whole_and_carries_on("killed/format9", 3).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_grantors_that_died_with_revocations_only_in_their_previews_open_whole() -> Result<()>
+{
+    opens_whole_and_carries_on("killed/previews", 3).await
 }
 
 async fn opens_whole_and_carries_on(fixture: &str, size: usize) -> Result<()> {

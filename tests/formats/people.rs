@@ -1,14 +1,16 @@
-//! The part of a fixture's story with teams, links, write grants, reserves and debts.
+//! The part of a fixture's story with teams, links, write grants, reserves, debts and edits.
 
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use countdown_client::{Client, Invitation};
 use countdown_model::command::{Command, Done, Issue, RequestName};
+use countdown_model::excludes::Basis;
+use countdown_model::history::Touched;
 use countdown_model::portal::{Portal, SentFile};
 use countdown_model::refill::Report;
 use countdown_model::team::TeamCommand;
-use countdown_model::writing::{CREATES, OVERWRITES};
+use countdown_model::writing::{CREATES, Commit, Delivery, DeliveryName, OVERWRITES};
 use countdown_model::{CapId, Hash, Name, Scope};
 use countdown_wire::Home;
 
@@ -127,6 +129,51 @@ impl Cast<'_> {
             ensure!(units.outstanding > 100, "no reserve is out: {units:?}");
         }
         Ok(())
+    }
+
+    /// Leaves an edit capability with a child and a named delivery, a tag, and a reader's further windows.
+    pub async fn edit_tag_and_open_windows(&self) -> Result<()> {
+        let (owner, share) = (self.owner, self.publish("comp", 24).await?);
+        let (device, command) = (self.name("artist"), async |it| owner.group().command(it).await);
+        let artist = self.join(device.as_str()).await?;
+        command(Command::Receive { share: share.clone(), scope: Some(Scope::everything()) })
+            .await?;
+        let terms = |reads| issue(device.as_str(), reads, &["sh040"]);
+        let grant = Command::GrantEdit { share: share.clone(), issue: terms(900), writes: 90 };
+        let parent = issued(owner, grant).await?;
+        issued(
+            &artist,
+            Command::DelegateEdit { parent, issue: terms(25), writes: 5, pooled: false },
+        )
+        .await?;
+        let Some(cap) = owner.show(parent).await?.other_half else { bail!("it has one half") };
+        let delivery = Delivery {
+            cap,
+            within: "sh040".parse()?,
+            marks: Vec::new(),
+            message: "soften the edge".into(),
+            name: Some(DeliveryName(1 << 40)),
+            has_repeats: false,
+        };
+        command(Command::Commit(Box::new(Commit {
+            share: share.clone(),
+            basis: Basis { newest: Some(version(24).root), excludes: None },
+            version: version(25),
+            excludes: Default::default(),
+            has_only_part: false,
+            replaced: vec![34],
+            touched: Touched::new(&["sh040".parse()?], 1),
+            reverts_to: None,
+            deliveries: vec![delivery],
+        })))
+        .await?;
+        artist.group().command(Command::SettleDelivery(DeliveryName(2 << 40))).await?;
+        owner.appoint(share.clone(), self.name("server"), Scope::everything()).await?;
+        let (tag, root) = (name("review"), version(25).root);
+        command(Command::Tag { share: share.clone(), tag, number: 2, root }).await?;
+        let cap = owner.grant(share, terms(26)).await?[0];
+        command(Command::AddWindows { caps: vec![cap], more: 2 }).await?;
+        issued(&artist, Command::OpenWindows { cap }).await.map(drop)
     }
 
     pub async fn join(&self, device: &str) -> Result<Client> {

@@ -1,6 +1,6 @@
 //! A new group is restored from what each earlier release left: any grantor's data folder, or a backup file.
 //!
-//! `backups/4` to `backups/8` are what `countdown grantor backup` of releases 0.3 to 0.7 wrote for the
+//! `backups/4` to `backups/9` are what `countdown grantor backup` of releases 0.3 to 0.8 wrote for the
 //! groups with those numbers in `stored/`. Earlier releases had no such command.
 
 use std::fs::{self, File};

@@ -18,7 +18,7 @@ use countdown_model::excludes::ShareExcludes;
 use countdown_model::mirror::{CopyReport, CopyState};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
-use countdown_model::{Hash, Refusal, RunId, Scope};
+use countdown_model::{Hash, Refusal, Release, RunId, Scope};
 use countdown_publishing::Sharing;
 use countdown_wire::{Group, RefillEvent};
 use futures::future::{join_all, try_join_all};
@@ -35,12 +35,15 @@ async fn main() -> Result<()> {
         fs::create_dir(formats.join(&name)).context("a fixture is never written twice")?;
         Ok(formats.join(name))
     };
-    let backup = formats.join(format!("backups/{format}"));
-    write_stopped(&new_folder(format!("stored/{format}"))?, &backup).await?;
+    for (name, requires) in [(format.to_string(), false), (format!("{format}-required"), true)] {
+        let backup = formats.join(format!("backups/{name}"));
+        write_stopped(&new_folder(format!("stored/{name}"))?, &backup, requires).await?;
+    }
     write_killed(&new_folder(format!("killed/format{format}"))?).await
 }
 
-async fn write_stopped(folder: &Path, backup: &Path) -> Result<()> {
+/// With `requires`, its last snapshot follows a `grantor require` that ends runs which hold units.
+async fn write_stopped(folder: &Path, backup: &Path, requires: bool) -> Result<()> {
     let stage = Stage::new(folder)?;
 
     // The same story goes once into the snapshot, and once into the log after it.
@@ -57,9 +60,21 @@ async fn write_stopped(folder: &Path, backup: &Path) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
     grantor.stop().await;
 
-    let grantor = stage.grantor(u64::MAX).await?;
+    let grantor = stage.grantor(if requires { 1 } else { u64::MAX }).await?;
     use_every_command(&stage, "late").await?;
     share_and_download_in_part(&stage, folder).await?;
+    if requires {
+        let owner = stage.client("owner")?;
+        owner.group().command(Command::RequireRelease(Release::THIS)).await?;
+        let taken = grantor.stats().snapshots_taken_total;
+        while grantor.stats().snapshots_taken_total < taken + 2 {
+            owner
+                .group()
+                .command(Command::Untag { share: name("reel"), tag: name("none") })
+                .await
+                .ok();
+        }
+    }
     let invitation = stage.client("owner")?.invite(name("guest"), false).await?;
     fs::write(folder.join("invitation.txt"), invitation.to_string())?;
     // Idle credit goes back to its count within two seconds.
@@ -165,6 +180,7 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     cast.make_links().await?;
     cast.grant_writes_and_withdraw().await?;
     cast.leave_a_reserve_and_a_debt().await?;
+    cast.edit_tag_and_open_windows().await?;
 
     let (relay, secret) = (format!("{share}-relay"), *blake3::hash(share.as_bytes()).as_bytes());
     let secret_hash = Hash(blake3::hash(&secret).into());
@@ -272,8 +288,8 @@ async fn hold_units(peer: &Group, needs: &[Report]) -> Result<()> {
     let (run, mut link) = (start_run(peer).await?, peer.refills());
     // A line with recent reads asks for a reserve, and any other for credit.
     let (mut epoch, checks) = (0, needs.iter().any(|it| it.recent > 0));
-    // The first batch only finds the leader's epoch.
-    for sequence in 1..=8u64 {
+    // The first batch only finds the leader's epoch. A share gets credit once it is busy.
+    for sequence in 1..=16u64 {
         let served = sequence.saturating_sub(2);
         let totals = LineTotals { granted: served, served, returned: 0 };
         let report = |first: &Report| {

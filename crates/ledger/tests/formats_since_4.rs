@@ -1,4 +1,4 @@
-//! Histories that the ledgers of formats 4 to 8 recorded, from the tests that they had. Never record
+//! Histories that the ledgers of formats 4 to 9 recorded, from the tests that they had. Never record
 //! them again: a rule that changes needs a branch for them, as `snapshot.rs` describes.
 //! `record-histories.patch` is the recorder, for the next format.
 
@@ -22,6 +22,7 @@ const FORMAT5: &[u8] = include_bytes!("format5.histories");
 const FORMAT6: &[u8] = include_bytes!("format6.histories");
 const FORMAT7: &[u8] = include_bytes!("format7.histories");
 const FORMAT8: &[u8] = include_bytes!("format8.histories");
+const FORMAT9: &[u8] = include_bytes!("format9.histories");
 
 fn histories(format: &[u8]) -> Vec<Vec<Recorded>> {
     let histories: Vec<_> = postcard::from_bytes(format).unwrap();
@@ -68,6 +69,29 @@ fn format_8_replays_from_any_snapshot_to_each_later_one() {
     replay_from_each_snapshot(FORMAT8, 8);
 }
 
+#[test]
+fn format_9_replays_from_any_snapshot_to_each_later_one() {
+    replay_from_each_snapshot(FORMAT9, 9);
+}
+
+/// A grantor can go back until the upgrade is finished, and grantors of both releases compare digests.
+#[test]
+fn a_ledger_of_format_9_is_written_as_release_0_8_wrote_it() {
+    for (number, history) in histories(FORMAT9).iter().enumerate() {
+        let Recorded::Snapshot(first) = &history[0] else { panic!("a history has a start") };
+        let mut ledger = Ledger::read_from(&first[..]).unwrap();
+        for recorded in history {
+            match recorded {
+                Recorded::Epoch(position) => ledger.begin_epoch_of(9, *position),
+                Recorded::Steps(steps) => ledger.replay(steps).unwrap(),
+                Recorded::Snapshot(stored) => {
+                    assert!(bytes(&ledger) == *stored, "history {number}")
+                }
+            }
+        }
+    }
+}
+
 fn replay_from_each_snapshot(recording: &[u8], format: Format) {
     for (number, history) in histories(recording).iter().enumerate() {
         let mut replicas = Vec::<Ledger>::new();
@@ -100,7 +124,7 @@ fn replay_from_each_snapshot(recording: &[u8], format: Format) {
 
 #[test]
 fn a_sweep_that_the_upgrade_finds_under_way_is_finished() {
-    [FORMAT4, FORMAT5, FORMAT6, FORMAT8].into_iter().for_each(finish_sweeps);
+    [FORMAT4, FORMAT5, FORMAT6, FORMAT8, FORMAT9].into_iter().for_each(finish_sweeps);
 }
 
 fn finish_sweeps(format: &[u8]) {

@@ -15,13 +15,27 @@ fn every_role_carries_on_from_what_release_0_7_stored() {
     carry_on("0.7");
 }
 
+#[test]
+fn every_role_carries_on_from_what_release_0_8_stored() {
+    carry_on("0.8");
+}
+
+#[test]
+fn artists_carry_on_from_the_copies_and_history_of_release_0_8() {
+    play("editing.sh", "editing-0.8.tar.gz");
+}
+
 fn carry_on(release: &str) {
+    play("carry-on.sh", &format!("release-{release}.tar.gz"));
+}
+
+fn play(script: &str, archive: &str) {
     let sandbox = Sandbox::new();
     // The homes name their folders and ports, so the story needs `/mnt` and a network of its own.
     let mut story = sandbox.command("unshare");
     story.args(["-Urmnpf", "--kill-child", "--mount-proc", "sh", "-ec"]);
-    story.args([r#"mount --bind . /mnt; cd /mnt; "$@""#, "-", &format!("{HERE}/carry-on.sh")]);
-    let ran = Ran::of(story.args([BINARY, &format!("{HERE}/release-{release}.tar.gz")]), "");
+    story.args([r#"mount --bind . /mnt; cd /mnt; "$@""#, "-", &format!("{HERE}/{script}")]);
+    let ran = Ran::of(story.args([BINARY, &format!("{HERE}/{archive}")]), "");
     assert_eq!(ran.code, 0, "{}", ran.stderr);
 }
 

@@ -2,15 +2,7 @@
 # `record.sh PROGRAM ARCHIVE` lives in a cluster, kills it, and stores its homes and folders.
 # It made each `release-*.tar.gz` with that release's program. Never change such an archive.
 set -euo pipefail
-here=$(dirname "$(realpath "$0")") program=$(realpath "$1")
-if (($# == 2)); then
-    top=$(mktemp -d)
-    cp "$program" "$top/countdown"
-    unshare -Urmnpf --mount-proc sh -ec 'mount --bind "$0" /mnt; cd /mnt; "$@"' "$top" "$here/record.sh" countdown
-    tar -czf "$2" --format=posix --sparse --exclude=./{runtime,countdown} --no-wildcards-match-slash --exclude='./homes/*/log' -C "$top" .
-    exec rm -rf "$top"
-fi
-source "$here/stage.sh"
+source "$(dirname "$(realpath "$0")")/recording.sh"
 start --peers 2 --agents 2
 
 # Three versions: one file is retaken, one is withdrawn, and one is excluded.
