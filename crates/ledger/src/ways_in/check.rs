@@ -31,8 +31,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// The same, but for the indexes that can be worked out only from a sound state.
-    pub(crate) fn check_stored(&self) -> Result<(), String> {
+    /// What a snapshot must pass to be loaded: the same, but for the indexes that a load works out.
+    pub fn check_stored(&self) -> Result<(), String> {
         let checks = [Self::check_records, Self::check_history];
         let is_long = self.audit.rows.count() > MANY_RECORDS;
         side_by_side(checks.map(|check| (is_long, move || check(self))))
@@ -71,7 +71,10 @@ impl Ledger {
             let is_listed = device.runs.contains(&slot) || self.stand_ins.contains(slot);
             ensure!(is_listed, "a run is unknown to its device");
             let current = device.latest_run == Some(self.runs.serial(slot)) && !device.removed;
-            ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
+            // `require_release` supersedes even a device's latest run.
+            let may_be_shut_out = self.required_release.is_some();
+            ensure!(current || run.superseded, "a run serves beside its successor");
+            ensure!(!current || !run.superseded || may_be_shut_out, "a run is superseded wrongly");
         }
         self.check_on_demand()?;
         ensure!(self.mirrors_are_indexed(), "the mirrors are not indexed");

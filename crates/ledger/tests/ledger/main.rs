@@ -11,6 +11,7 @@ mod depots;
 mod devices;
 mod edits;
 mod endings;
+mod every_command;
 mod excludes;
 mod fairness;
 mod floods;
