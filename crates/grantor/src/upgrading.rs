@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use countdown_ledger::{FORMAT, Format};
 use countdown_model::group::Endpoint;
-use countdown_model::{Refusal, Release, escape};
+use countdown_model::{Refusal, escape};
 use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -55,7 +55,7 @@ impl Replica {
         let ask = async |(device, address): (_, &String)| {
             let member = Endpoint { device, address: address.clone() };
             if device == self.members.me() {
-                return Ok((Release::THIS, member.address));
+                return Ok((Program::THIS, member.address));
             }
             let program = self.program_of(&member).await.ok_or_else(|| {
                 Refusal::Unavailable(format!(
@@ -63,10 +63,10 @@ impl Replica {
                     escape(address)
                 ))
             })?;
-            Ok::<_, Refusal>((program.release, member.address))
+            Ok::<_, Refusal>((program, member.address))
         };
         let members = membership.nodes().map(|(device, address)| ask((*device, address)));
-        require_one_release(&try_join_all(members).await?)?;
+        require_one_program(&try_join_all(members).await?)?;
         if self.format() == FORMAT {
             return Ok(());
         }
@@ -81,14 +81,35 @@ impl Replica {
     }
 }
 
-fn require_one_release(members: &[(Release, String)]) -> Result<(), Refusal> {
-    match members.iter().min().zip(members.iter().max()) {
-        Some(((oldest, address), (newest, _))) if oldest < newest => {
+/// Two builds can have one release's number and different formats, so both must agree.
+fn require_one_program(members: &[(Program, String)]) -> Result<(), Refusal> {
+    let age = |(program, _): &&(Program, String)| (program.release, program.format);
+    match members.iter().min_by_key(age).zip(members.iter().max_by_key(age)) {
+        Some((oldest, newest)) if age(&oldest) < age(&newest) => {
+            let words = |(it, _): &(Program, _)| format!("{} (format {})", it.release, it.format);
             Err(Refusal::Incompatible(format!(
-                "the grantor at {} still runs release {oldest}; upgrade it to {newest} first",
-                escape(address)
+                "the grantor at {} still runs release {}; upgrade it to {} first",
+                escape(&oldest.1),
+                words(oldest),
+                words(newest)
             )))
         }
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_waits_for_a_member_with_an_older_release_or_format() {
+        let (format, release) = (FORMAT - 1, "0.1.0".parse().unwrap());
+        let beside_this = |other| [(Program::THIS, "a:1".into()), (other, "b:1".into())];
+        assert_eq!(require_one_program(&beside_this(Program::THIS)), Ok(()));
+        for older in [Program { format, ..Program::THIS }, Program { release, ..Program::THIS }] {
+            let refused = require_one_program(&beside_this(older)).unwrap_err().to_string();
+            assert!(refused.contains("the grantor at b:1 still runs"), "{refused}");
+        }
     }
 }
