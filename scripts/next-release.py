@@ -64,18 +64,18 @@ def add_format(source: Source) -> None:
     """A part that every command changes, but only under the new rules."""
     ledger = "crates/ledger/src"
     source.edit(
-        f"{ledger}/state/parts.rs", r"const FORMAT: Format = 9;", "const FORMAT: Format = 10;"
+        f"{ledger}/state/parts.rs", r"const FORMAT: Format = 10;", "const FORMAT: Format = 11;"
     )
-    source.before(f"{ledger}/state/mod.rs", "13 => totals", "200 => commands_since_switch: u64,")
+    source.before(f"{ledger}/state/mod.rs", "13 => totals", "250 => commands_since_switch: u64,")
     source.edit(
         f"{ledger}/ways_in/epochs.rs",
-        r"_ => self\.enter_format9\(\),",
-        "9 => self.enter_format9(),\n_ => {}",
+        r"_ => self\.index_added_windows\(\),",
+        "10 => self.index_added_windows(),\n_ => {}",
     )
     source.before(
         f"{ledger}/ways_in/command.rs",
         "self.commands_applied += 1;",
-        "self.commands_since_switch += u64::from(self.rules >= 10);",
+        "self.commands_since_switch += u64::from(self.rules >= 11);",
     )
 
 
@@ -85,7 +85,7 @@ def add_command(source: Source) -> None:
     source.before(
         "crates/grantor/src/calls.rs",
         "Call::Command(id, command) =>",
-        """Call::Command(_, Command::NewTerms) if { self.catch_up().await; self.format() < 10 } => {
+        """Call::Command(_, Command::NewTerms) if { self.catch_up().await; self.format() < 11 } => {
             Err(Refusal::Incompatible("this needs `countdown grantor finish-upgrade`".into()))
         }""",
     )
@@ -112,7 +112,7 @@ def add_switch_to_simulation(source: Source) -> None:
     """Each seed's group begins in the older format, and is switched at a random step."""
     path = "testing/sim/src/holders.rs"
     source.edit(
-        path, r"(Ledger::found\(group, key, name\(cast\.admin\)\));", r"\1.rolled_back_to(9);"
+        path, r"(Ledger::found\(group, key, name\(cast\.admin\)\));", r"\1.rolled_back_to(10);"
     )
     source.before(
         path,

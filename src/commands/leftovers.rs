@@ -135,7 +135,8 @@ pub fn describe_top_up(by: &Name, top_up: &TopUpView) -> String {
             "{by} may have added to {id} of {holder} before an upgrade, so it is revoked"
         );
     }
-    format!("{by} added {} to {id} of {holder}, and {fate}", added.join(" and "))
+    let added = if added.is_empty() { "windows".into() } else { added.join(" and ") };
+    format!("{by} added {added} to {id} of {holder}, and {fate}")
 }
 
 fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) -> String {

@@ -73,6 +73,26 @@ impl AddedLeaves {
     pub fn of(&self, cap: Slot, giver: DeviceRef) -> Leaves {
         self.0.get(&(cap, giver)).copied().unwrap_or_default()
     }
+
+    pub fn add(&mut self, cap: Slot, giver: DeviceRef, more: u32) {
+        if more > 0 {
+            let known = self.0.entry((cap, giver)).or_default();
+            known.added = known.added.saturating_add(more);
+        }
+    }
+
+    /// Returns how many those were.
+    pub fn take_back(&mut self, cap: Slot, giver: DeviceRef) -> u32 {
+        let Some(known) = self.0.get_mut(&(cap, giver)) else { return 0 };
+        known.taken_back = known.taken_back.saturating_add(known.added);
+        std::mem::take(&mut known.added)
+    }
+
+    /// Forgets what `giver` added to `cap`, or hands it on to a `replacement`.
+    pub fn hand_on(&mut self, cap: Slot, giver: DeviceRef, replacement: Option<Slot>) {
+        let known = self.0.remove(&(cap, giver));
+        self.0.extend(replacement.map(|new| (new, giver)).zip(known));
+    }
 }
 
 /// What was taken back from a count while it was on peers.

@@ -4,14 +4,14 @@
 //!
 //! # Changing the state or a rule
 //!
-//! Snapshots and logs of formats 3 to 8 are read by this same code, so they must come out as they did.
+//! Snapshots and logs of formats 3 to 9 are read by this same code, so they must come out as they did.
 //!
 //! - **New state** is a new part, with the next tag, in `state/mod.rs`. A snapshot that lacks it is
 //!   read with the part empty. Its type goes in the crate `catalogue`, unless it is about units.
 //!   No struct that a release has stored may gain, lose or reorder a field. That includes `Command`,
 //!   `Done` and `Refusal`, with all that they hold. A stored enum may gain variants at its end.
-//! - **A changed rule** keeps its old branch under `if self.replays_format8()`. That holds only while
-//!   entries of format 8 or earlier are replayed. A new kind of step or command needs no such branch.
+//! - **A changed rule** keeps its old branch under `if self.replays_format9()`. That holds only while
+//!   entries of format 9 or earlier are replayed. A new kind of step or command needs no such branch.
 //! - **The switch** is the first epoch of the new format, which `grantor finish-upgrade` has the leader
 //!   log. Until then [`Ledger::format`] is written, byte for byte as the release before writes it.
 //!   The switch calls `Ledger::enter_format`, which empties the new parts. Fill a new index from the older

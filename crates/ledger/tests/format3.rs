@@ -37,26 +37,31 @@ fn upgraded(mut ledger: Ledger) -> Vec<u8> {
 
 /// Grantors compare such digests, so two builds of one format must get the same from one log.
 #[test]
-fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
+fn the_same_entries_under_each_formats_rules_give_the_pinned_digest() {
+    assert_eq!(digest_under(9), "d6bd1dc64058e8ba66005864491bb24b9c196c911d6c06f46adc27eb3b032ebb");
+    assert_eq!(
+        digest_under(countdown_ledger::FORMAT),
+        "48bb414107fca5055fff4d750c907c399314ec20225115a6fd6f8f91af3a9e21",
+        "the state or a replayed rule has changed. While format 10 is unreleased, pin the new \
+         digest. After that, the change needs a new format"
+    );
+}
+
+fn digest_under(format: countdown_ledger::Format) -> String {
     let mut digest = blake3::Hasher::new();
     for history in histories() {
         let Recorded::Snapshot(first) = &history[0] else { panic!("a history has a start") };
         let mut ledger = Ledger::read_from(&first[..]).unwrap();
         for recorded in &history {
             match recorded {
-                Recorded::Epoch(position, _) => ledger.begin_epoch(*position),
+                Recorded::Epoch(position, _) => ledger.begin_epoch_of(format, *position),
                 Recorded::Steps(steps) => ledger.replay(steps).unwrap(),
                 Recorded::Snapshot(_) => ledger.write_to(&mut digest).unwrap(),
             }
         }
         ledger.check().unwrap();
     }
-    assert_eq!(
-        digest.finalize().to_hex().as_str(),
-        "d6bd1dc64058e8ba66005864491bb24b9c196c911d6c06f46adc27eb3b032ebb",
-        "the state or a replayed rule has changed. While format 9 is unreleased, pin the new \
-         digest. After that, the change needs a new format"
-    );
+    digest.finalize().to_string()
 }
 
 #[test]

@@ -34,6 +34,15 @@ enum Subject {
     TeamLimit(Name),
     /// What a device receives of a share.
     Deliveries(Name, DeviceId),
+    /// That a share is shared at all.
+    Share(Name),
+    Tag {
+        share: Name,
+        tag: Name,
+    },
+    /// Whether a device has left files of a share to its mirrors.
+    LeftToMirrors(Name, DeviceId),
+    RequiredRelease,
 }
 
 /// The least floor that each command needs, under one leader.
@@ -122,7 +131,8 @@ impl Floors {
 }
 
 impl Changes {
-    pub fn of(by: DeviceId, command: &Command, replaces_invitation: bool) -> Self {
+    /// See `Ledger::starts_anew`. No arm takes the rest, so each new command must be judged here.
+    pub fn of(by: DeviceId, command: &Command, starts_anew: bool) -> Self {
         let none = || Self { by, ..Self::default() };
         let role = |place: &Name, device: &Name| Subject::Role {
             place: place.clone(),
@@ -133,6 +143,10 @@ impl Changes {
             false => Self { given: vec![subject], ..none() },
         };
         let sets = |subject| Self { given: vec![subject], replaces: true, ..none() };
+        let publishes = |share: &Name| match starts_anew {
+            true => gives_or_ends(Subject::Share(share.clone())),
+            false => none(),
+        };
         match command {
             Command::ChangeOwners { share, add, remove }
             | Command::ChangeOwnersKeepingGrants { share, add, remove } => {
@@ -159,7 +173,7 @@ impl Changes {
             }
             Command::Invite { name, .. } | Command::InviteRelay { name, .. } => {
                 let given = vec![Subject::Device(name.clone())];
-                let ended = if replaces_invitation { given.clone() } else { Vec::new() };
+                let ended = if starts_anew { given.clone() } else { Vec::new() };
                 Self { given, ended, ..none() }
             }
             Command::SetLimits { device, .. } => sets(Subject::Quotas(device.clone())),
@@ -167,7 +181,67 @@ impl Changes {
                 sets(Subject::TeamLimit(team.clone()))
             }
             Command::Receive { share, .. } => sets(Subject::Deliveries(share.clone(), by)),
-            _ => none(),
+            Command::Unshare { share, .. } => gives_or_ends(Subject::Share(share.clone())),
+            Command::Publish { share, .. }
+            | Command::PublishOn { share, .. }
+            | Command::PublishPart { share, .. }
+            | Command::PublishChanges { share, .. } => publishes(share),
+            Command::Commit(commit) => publishes(&commit.share),
+            Command::Tag { share, tag, .. } | Command::Untag { share, tag } => {
+                sets(Subject::Tag { share: share.clone(), tag: tag.clone() })
+            }
+            Command::LeaveToMirrors { share, .. } => {
+                sets(Subject::LeftToMirrors(share.clone(), by))
+            }
+            Command::RequireRelease(_) => sets(Subject::RequiredRelease),
+            // These only add, and undo nothing.
+            Command::Join { .. }
+            | Command::Grant { .. }
+            | Command::GrantVersion { .. }
+            | Command::GrantEdit { .. }
+            | Command::GrantCopy { .. }
+            | Command::GrantFetches { .. }
+            | Command::GrantLookup { .. }
+            | Command::Delegate { .. }
+            | Command::DelegatePinned { .. }
+            | Command::DelegateOfKind { .. }
+            | Command::DelegateEdit { .. }
+            | Command::TopUp { .. }
+            | Command::TopUpOfKind { .. }
+            | Command::AddLeaves { .. }
+            | Command::AddWindows { .. }
+            | Command::OpenWindows { .. }
+            | Command::MakeLink { .. }
+            | Command::RecordSent(_)
+            | Command::RecordUnconfirmed(_)
+            | Command::AddTraces { .. }
+            | Command::VerifyCopy { .. }
+            | Command::CheckCopies { .. }
+            | Command::ReportOldStore { .. }
+            | Command::Team(TeamCommand::Invite { .. } | TeamCommand::Draw { .. })
+            // These name what they are about by an id or a number that is not used again.
+            | Command::Renew { .. }
+            | Command::RenewAlone { .. }
+            | Command::Revoke { .. }
+            | Command::RevokeRequest { .. }
+            | Command::ConfirmRequest { .. }
+            | Command::SettleDelivery(_)
+            | Command::StartRun { .. }
+            | Command::StartRunOf { .. }
+            | Command::EndRun { .. }
+            | Command::ReportCopy { .. }
+            | Command::PruneAsOf { .. }
+            | Command::TakeUp { .. }
+            | Command::Team(TeamCommand::Cancel { .. } | TeamCommand::Leave)
+            // It can only end more access than its sender knew of.
+            | Command::RevokeGrants { .. }
+            // The command line sends `PruneAsOf`.
+            | Command::Prune { .. }
+            // A late one says something stale, but ends and gives nothing.
+            | Command::StartRelay { .. }
+            | Command::StartPortal(_)
+            | Command::ReportWatch { .. }
+            | Command::ReportClaims { .. } => none(),
         }
     }
 }

@@ -224,8 +224,8 @@ impl Office {
         self.until_room(|it| it.burdens.has_room_for(payer, it.pace.costs)).await;
         let (reply, replied) = oneshot::channel();
         self.with_tenure("a command", |tenure| {
-            let replaces_invitation = tenure.allocator.ledger().replaces_invitation(&command);
-            let (position, changes) = (position(), Changes::of(by, &command, replaces_invitation));
+            let starts_anew = tenure.allocator.ledger().starts_anew(&command);
+            let (position, changes) = (position(), Changes::of(by, &command, starts_anew));
             let least = tenure.floors.floor_for(&changes, id);
             if id.floor < least && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
                 // No floor will do until that position is committed, so until then the grantor asks again.

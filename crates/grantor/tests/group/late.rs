@@ -1,9 +1,9 @@
 //! Commands that arrive after their senders have ended.
 
-use countdown_model::command::{Command, RequestId};
+use countdown_model::command::{Command, RequestId, Version};
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::team::TeamCommand;
-use countdown_model::{DeviceId, Hash, Refusal, Scope};
+use countdown_model::{DeviceId, Hash, Refusal, Release, Scope};
 
 use crate::cluster::*;
 use crate::paused::Bed;
@@ -86,6 +86,8 @@ fn settings_and_endings() -> Vec<[Command; 2]> {
         [9, 1].map(|limit| Command::Team(TeamCommand::SetLimit { team: farm(), limit })),
         [1, 2].map(invite),
         [remove, invite(1)],
+        [Release::THIS, Release::UNSTATED].map(Command::RequireRelease),
+        [false, true].map(|has_left| Command::LeaveToMirrors { share: share(), has_left }),
         [remove_team, TeamCommand::Add { team: farm(), limit: None }].map(Command::Team),
     ];
     let undone =
@@ -148,4 +150,40 @@ async fn a_late_setting_or_ending_undoes_no_later_command_of_its_device() {
             command(&bed.group, first).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_ending_takes_no_tag_or_share_that_was_made_again() {
+    let (share, root) = (|| name("cut"), Hash([2; 32]));
+    let publish =
+        || Command::Publish { share: share(), version: Version { root, files: 1, bytes: 1 } };
+    let tag = || Command::Tag { share: share(), tag: name("final"), number: 1, root };
+    let untag = Command::Untag { share: share(), tag: name("final") };
+    for (end, again) in
+        [(untag, tag()), (Command::Unshare { share: share(), revoke: true }, publish())]
+    {
+        let bed = bed_with_guest().await;
+        let appoint =
+            Command::Appoint { share: share(), peer: name("guest"), scope: Scope::everything() };
+        for step in [publish(), appoint, tag()] {
+            command(&bed.group, step).await;
+        }
+        let late = RequestId { floor: bed.grantors[0].0.status().applied, nonce: 1 };
+        let other = bed.group.another_link();
+        command(&other, end.clone()).await;
+        command(&other, again).await;
+
+        assert_eq!(send_once(&bed, late, &end).await, Ok(Reply::Overtaken), "{end:?}");
+        command(&bed.group, end).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn versions_of_a_live_share_do_not_hold_off_its_end() {
+    let (bed, share) = (bed_with_guest().await, name("reel"));
+    let id = RequestId { floor: bed.grantors[0].0.status().applied, nonce: 1 };
+    let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
+    command(&bed.group, Command::Publish { share: share.clone(), version }).await;
+    let reply = send_once(&bed, id, &Command::Unshare { share, revoke: true }).await;
+    assert!(matches!(reply, Ok(Reply::Done(_))), "{reply:?}");
 }

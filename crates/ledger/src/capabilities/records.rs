@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use countdown_catalogue::top_ups::{Leaves, TopUp};
 use countdown_counts::Cap;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::AuditAction;
@@ -52,7 +51,10 @@ impl Ledger {
             self.set_issuer(new, Some(issuer));
         }
         let new = self.caps.slot(id).expect("it was just made");
-        self.hand_on_top_ups(slot, new);
+        self.hand_on_top_ups(share, slot, Some(new));
+        if !self.replays_format9() {
+            self.topped_up_to.0.insert(new, self.count_when_full(slot));
+        }
         self.hand_on_bars(slot, new);
         if let Some(&windows) = self.allowed_windows.0.get(&slot) {
             self.allowed_windows.0.insert(new, windows);
@@ -195,7 +197,7 @@ impl Ledger {
             self.shares.grants.remove(&(cap.share, slot));
             self.forget_renewals(id);
             self.forget_leaves(slot, &cap);
-            self.take_top_ups(cap.share, slot);
+            self.hand_on_top_ups(cap.share, slot, None);
             self.issued_by_request.forget(slot);
             self.following.forget(slot);
             self.links.forget(id);
@@ -204,22 +206,14 @@ impl Ledger {
         }
     }
 
-    /// A renewal hands on the free units, and so what was added to them.
-    fn hand_on_top_ups(&mut self, old: Slot, new: Slot) {
-        let share = self.caps[old].share;
-        for (giver, top_up, leaves) in self.take_top_ups(share, old) {
-            *self.top_ups.entry(giver, share, new) = top_up;
-            self.added_leaves.0.extend(leaves.map(|leaves| ((new, giver), leaves)));
+    /// Forgets what was added to `old`. A renewal hands that on to `new`, with the free units.
+    fn hand_on_top_ups(&mut self, share: ShareId, old: Slot, new: Option<Slot>) {
+        for (giver, top_up) in self.top_ups.take(share, old) {
+            if let Some(new) = new {
+                *self.top_ups.entry(giver, share, new) = top_up;
+            }
+            self.added_leaves.hand_on(old, giver, new);
+            self.added_windows.hand_on(old, giver, new);
         }
-    }
-
-    /// Forgets what was added to `slot`, and returns it by giver.
-    fn take_top_ups(
-        &mut self,
-        share: ShareId,
-        slot: Slot,
-    ) -> Vec<(DeviceRef, TopUp, Option<Leaves>)> {
-        let all = self.top_ups.take(share, slot).into_iter();
-        all.map(|(giver, it)| (giver, it, self.added_leaves.0.remove(&(slot, giver)))).collect()
     }
 }

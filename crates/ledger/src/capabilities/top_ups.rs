@@ -1,4 +1,4 @@
-//! Takes back the reads and leaves that an owner added to capabilities of others, when its role ends.
+//! Takes back the reads, leaves and windows that an owner added to capabilities of others, when its role ends.
 //!
 //! A capability that still has them all unused, with the reads free or on peers, just loses them. Any
 //! other has used up what the others gave it, and is revoked. So is one whose peers turn out to have
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
-use countdown_catalogue::top_ups::{Leaves, TopUp};
+use countdown_catalogue::top_ups::TopUp;
 use countdown_counts::Cap;
 use countdown_model::ShareId;
 use countdown_model::oversight::TopUpView;
@@ -24,8 +24,23 @@ use crate::state::Ledger;
 const SLICES_LOWERED: usize = 16;
 
 impl Ledger {
-    /// Nothing is kept if the capability ends with `by` in any case.
     pub(crate) fn note_top_up(&mut self, by: DeviceRef, slot: Slot, reads: u64, leaves: u32) {
+        if self.may_outlast(slot, by) {
+            let known = self.top_ups.entry(by, self.caps[slot].share, slot);
+            known.reads = known.reads.saturating_add(reads);
+            self.added_leaves.add(slot, by, leaves);
+        }
+    }
+
+    pub(crate) fn note_added_windows(&mut self, by: DeviceRef, slot: Slot, windows: u32) {
+        if self.may_outlast(slot, by) && !self.replays_format9() {
+            self.note_top_up(by, slot, 0, 0);
+            self.added_windows.add(slot, by, windows);
+        }
+    }
+
+    /// What `by` adds to a capability that ends with it in any case needs no record.
+    fn may_outlast(&self, slot: Slot, by: DeviceRef) -> bool {
         let mut above = self.caps.lineage(slot).skip(1);
         let grant = self.caps.lineage(slot).last().unwrap_or(slot);
         // A pinned grant outlasts its issuer's ownership, and so does what was delegated back to the issuer.
@@ -33,14 +48,7 @@ impl Ledger {
         let may_be_its = slot != grant && (holder == by || self.teams.is_team(holder));
         let outlasts =
             self.issuers.of(grant) != Some(by) || (may_be_its && !self.replays_format7());
-        if !above.any(|it| self.caps[it].holder == by) && outlasts {
-            let known = self.top_ups.entry(by, self.caps[slot].share, slot);
-            known.reads = known.reads.saturating_add(reads);
-            if leaves > 0 {
-                let known = self.added_leaves.0.entry((slot, by)).or_default();
-                known.added = known.added.saturating_add(leaves);
-            }
-        }
+        !above.any(|it| self.caps[it].holder == by) && outlasts
     }
 
     /// Ends what `device` answers for of the capabilities that `ends` accepts, in one share or in all.
@@ -55,6 +63,9 @@ impl Ledger {
         let mut all = Vec::from_iter(self.top_ups_of(device, share));
         let looked_at = all.len();
         all.retain(|(_, slot, _)| ends(&self.caps[*slot]));
+        for &(giver, slot, _) in &all {
+            lapsed.listed.extend(self.take_back_windows(slot, giver));
+        }
         // So that a repeat tells what is still out.
         lapsed.listed.extend(all.iter().filter(|it| it.2.has_revoked).map(|it| it.1));
         if !self.replays_format7() {
@@ -111,13 +122,27 @@ impl Ledger {
         let leaves = self.leaves_added(slot, giver);
         if leaves > 0 {
             self.caps.lower_limit_on_leaves(slot, leaves);
-            let known = &mut self.added_leaves.0[&(slot, giver)];
-            *known = Leaves { added: 0, taken_back: known.taken_back.saturating_add(leaves) };
+            self.added_leaves.take_back(slot, giver);
             self.record(self.row_about(call, AuditAction::LeavesTakenBack, slot, leaves.into()));
         }
     }
 
+    /// Returns the windows that must be revoked: the open ones that are no longer allowed, and for a
+    /// repeat's sake those that have units out from before.
+    fn take_back_windows(&mut self, slot: Slot, giver: DeviceRef) -> Vec<Slot> {
+        if !self.added_windows.0.contains_key(&(slot, giver)) {
+            return Vec::new();
+        }
+        let allowed = self.windows_allowed(slot) - self.added_windows.take_back(slot, giver);
+        self.allowed_windows.0.insert(slot, allowed);
+        let members = self.caps.children(slot, 0).filter(|it| self.drawn_from(*it).is_some());
+        members.chain([slot]).flat_map(|leaf| self.windows_beyond(leaf, allowed)).collect()
+    }
+
     fn on_taken_back(&mut self, call: &mut Call, slot: Slot, reads: u64) {
+        if let Some(full) = self.topped_up_to.0.get(&slot).filter(|_| !self.replays_format9()) {
+            self.topped_up_to.0.insert(slot, full.saturating_sub(reads));
+        }
         self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
         call.effects.freed.extend(self.caps.lineage(slot).take(2));
         if self.debts.of(slot) > 0 {
@@ -146,26 +171,39 @@ impl Ledger {
         device: DeviceRef,
         cursor: u64,
     ) -> Page<TopUpView> {
-        let all = (0..).zip(self.top_ups_of(device, None)).skip(cursor as usize);
+        // Each has two places, the second for its windows.
+        let all = (0..).step_by(2).zip(self.top_ups_of(device, None)).skip(cursor as usize / 2);
         let shown = all.filter(|(_, (_, slot, top_up))| {
             (by == device || self.may_revoke(by, *slot))
                 && (top_up.has_revoked || !self.caps.is_revoked(*slot))
         });
-        page(shown.map(|(at, (giver, slot, TopUp { reads, taken_back, has_revoked }))| {
-            let leaves = self.added_leaves.of(slot, giver);
-            let view = TopUpView {
-                id: self.caps.id(slot),
-                holder: self.devices[self.caps[slot].holder].name.clone(),
-                share: self.shares[self.caps[slot].share].name.clone(),
-                reads,
-                taken_back,
-                owed: self.debts.of(slot).min(taken_back),
-                leaves: leaves.added,
-                leaves_taken_back: leaves.taken_back,
-                revoked: has_revoked,
-            };
-            (at, view)
-        }))
+        let rows =
+            shown.flat_map(|(at, (giver, slot, TopUp { reads, taken_back, has_revoked }))| {
+                let leaves = self.added_leaves.of(slot, giver);
+                let view = TopUpView {
+                    id: self.caps.id(slot),
+                    holder: self.devices[self.caps[slot].holder].name.clone(),
+                    share: self.shares[self.caps[slot].share].name.clone(),
+                    reads,
+                    taken_back,
+                    owed: self.debts.of(slot).min(taken_back),
+                    leaves: leaves.added,
+                    leaves_taken_back: leaves.taken_back,
+                    revoked: has_revoked,
+                };
+                let bare = TopUpView {
+                    reads: 0,
+                    taken_back: 0,
+                    owed: 0,
+                    leaves: 0,
+                    leaves_taken_back: 0,
+                    revoked: false,
+                    ..view.clone()
+                };
+                let has_lost_windows = self.added_windows.of(slot, giver).taken_back > 0;
+                [(view != bare).then_some((at, view)), has_lost_windows.then_some((at + 1, bare))]
+            });
+        page(rows.flatten().filter(|(at, _)| *at >= cursor))
     }
 
     fn top_ups_of(
@@ -189,6 +227,14 @@ impl Ledger {
     pub(crate) fn index_added_leaves(&mut self) {
         for (by, slot, leaves) in self.additions_in_trail(AuditAction::LeavesAdded) {
             self.note_top_up(by, slot, 0, leaves as u32);
+        }
+    }
+
+    /// And format 9 for added windows.
+    pub(crate) fn index_added_windows(&mut self) {
+        for (by, slot, windows) in self.additions_in_trail(AuditAction::WindowsAdded) {
+            // A command that named a capability twice has one row for it, so the sum is never too large.
+            self.note_added_windows(by, slot, windows as u32);
         }
     }
 
@@ -257,6 +303,8 @@ impl Ledger {
 
     pub(crate) fn top_ups_are_sound(&self) -> bool {
         let mut all = self.top_ups.capabilities();
+        let mut windows = self.added_windows.0.iter();
         all.all(|(share, slot)| self.caps.get(slot).is_some_and(|cap| cap.share == share))
+            && windows.all(|((slot, _), it)| self.allowed_windows.0.get(slot) > Some(&it.added))
     }
 }

@@ -43,6 +43,7 @@ impl Ledger {
         }
         for (slot, windows) in raised {
             self.allowed_windows.0.insert(slot, windows);
+            self.note_added_windows(call.by, slot, more);
             self.record(self.row_about(call, AuditAction::WindowsAdded, slot, more.into()));
         }
         Ok(Done::Ok)

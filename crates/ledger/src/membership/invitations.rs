@@ -13,7 +13,7 @@ use crate::state::Ledger;
 
 impl Ledger {
     /// Whether `command` invites a name that has an open invitation with another secret.
-    pub fn replaces_invitation(&self, command: &Command) -> bool {
+    pub(crate) fn replaces_invitation(&self, command: &Command) -> bool {
         match command {
             Command::Invite { name, secret_hash, .. }
             | Command::InviteRelay { name, secret_hash } => {

@@ -7,7 +7,7 @@ use countdown_catalogue::roles::{Post, Role};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::consent::Consent;
 use countdown_model::limits::OWNERS;
-use countdown_model::query::AuditAction;
+use countdown_model::query::{AuditAction, RoleFate};
 use countdown_model::{Name, Refusal};
 use countdown_tables::DeviceRef;
 
@@ -125,8 +125,8 @@ impl Ledger {
         looked_at
     }
 
-    /// Has `heir` answer for the appointments that rested on `giver` being an administrator. Their peers
-    /// accept nothing new from `giver`.
+    /// Has `heir` answer for the appointments whose peers accept nothing new from `giver`. A removal of
+    /// `giver` still names them.
     pub(crate) fn take_over_unaccepted(&mut self, giver: DeviceRef, heir: DeviceRef) {
         for post @ (role, peer) in Vec::from_iter(self.roles.open(giver)) {
             if matches!(role, Role::Mirror(_) | Role::OnDemand(_))
@@ -134,6 +134,7 @@ impl Ledger {
             {
                 self.roles.give_too(post, heir);
                 self.roles.withdraw(post, giver);
+                self.roles.note_fate(giver, post, Some(RoleFate::OtherGiver));
                 self.consents.replace_sponsor(post, giver, heir);
             }
         }

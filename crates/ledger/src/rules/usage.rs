@@ -16,6 +16,11 @@ const PAGE_ROWS: usize = 16_000;
 type Key = (DeviceRef, ShareId);
 
 impl Ledger {
+    /// What a count had left right after its latest top-up, or else at its first issue.
+    pub(crate) fn count_when_full(&self, count: Slot) -> u64 {
+        self.topped_up_to.0.get(&count).copied().unwrap_or(self.caps[count].units().granted)
+    }
+
     /// Keeps the figures of a record that is about to be dropped.
     pub(crate) fn keep_usage(&mut self, slot: Slot) {
         for (key, more) in self.usage_of(slot) {

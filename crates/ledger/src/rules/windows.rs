@@ -1,8 +1,10 @@
 //! How many windows a capability may be read through, and which of its children are those.
 
-use countdown_model::Refusal;
-use countdown_tables::Slot;
+use countdown_model::query::AuditAction::WindowOpened;
+use countdown_model::{CapId, Refusal};
+use countdown_tables::{DeviceRef, Slot};
 
+use crate::rules::fates::Link;
 use crate::state::Ledger;
 
 impl Ledger {
@@ -21,6 +23,13 @@ impl Ledger {
         self.all_windows_of(leaf).chain([leaf]).map(|it| self.caps[it].own_served()).sum()
     }
 
+    /// Those of its live windows that are over `allowed`, and the revoked ones that still have units out.
+    pub(crate) fn windows_beyond(&self, leaf: Slot, allowed: u32) -> impl Iterator<Item = Slot> {
+        let is_out = |it: &Slot| self.caps.is_revoked(*it) && self.caps[*it].in_force();
+        let over = self.further_windows_of(leaf).skip(allowed as usize - 1);
+        over.chain(self.all_windows_of(leaf).filter(is_out))
+    }
+
     fn all_windows_of(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
         self.further_windows.range((leaf, 0)..=(leaf, Slot::MAX)).map(|(_, window)| *window)
     }
@@ -28,9 +37,27 @@ impl Ledger {
     /// A command on one window of a live job would seem to work and change nothing: the job opens another.
     pub(crate) fn require_no_window(&self, slot: Slot, cure: &str) -> Result<(), Refusal> {
         let live = self.widened_by(slot).filter(|leaf| !self.caps.is_revoked(*leaf));
-        live.map(|it| self.caps.id(it)).map_or(Ok(()), |leaf| {
-            Err(Refusal::BadInput(format!("this is a window of {leaf}; {cure}")))
-        })
+        live.map_or(Ok(()), |leaf| Err(only_a_window(self.caps.id(leaf), cure)))
+    }
+
+    /// The same for a revocation of a window that a renewal has ended, while its job reads on.
+    pub(crate) fn require_no_renewed_window(
+        &self,
+        by: DeviceRef,
+        id: CapId,
+    ) -> Result<(), Refusal> {
+        let is_window = |link: &Link| match self.caps.slot(id) {
+            Ok(slot) => self.widened_by(slot).is_some(),
+            Err(_) => self.audit.row(link.issue).is_some_and(|it| it.action == WindowOpened),
+        };
+        let Some(job) = self.link(id).filter(is_window).and_then(|it| it.parent) else {
+            return Ok(());
+        };
+        let ids = self.with_replacements(by, job).unwrap_or_default();
+        let may_draw = |(pool, member)| self.may_draw_on(member, pool);
+        let goes_on = ids.iter().any(|it| self.is_live_or_renewing(*it))
+            || (!ids.is_empty() && self.standing_pool_of(job).is_some_and(may_draw));
+        if goes_on { Err(only_a_window(job, "revoke that")) } else { Ok(()) }
     }
 
     /// The capability that `slot` is a further window of.
@@ -55,4 +82,8 @@ impl Ledger {
         self.further_windows.iter().all(is_child)
             && self.allowed_windows.0.keys().all(|it| self.caps.get(*it).is_some())
     }
+}
+
+fn only_a_window(job: CapId, cure: &str) -> Refusal {
+    Refusal::BadInput(format!("this is a window of {job}; {cure}"))
 }

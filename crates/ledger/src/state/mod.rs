@@ -160,6 +160,8 @@ ledger_of_parts! {
     /// By their first ids, the capabilities that may have a top-up of release 0.6 that nothing records.
     120 => unrecorded_top_ups: OrdSet<countdown_model::CapId>,
     48 => added_leaves: AddedLeaves,
+    /// The same for further windows.
+    200 => added_windows: AddedLeaves,
     42 => debts: Debts,
     /// The counts that were topped up while they had their present debts.
     49 => topped_up_in_debt: OrdSet<Slot>,
@@ -307,9 +309,14 @@ impl Ledger {
         self.rules <= 7
     }
 
-    /// Whether earlier releases wrote every entry so far, so that no rule of format 9 applies yet.
+    /// Whether releases before format 9 wrote every entry so far.
     pub fn replays_format8(&self) -> bool {
         self.rules <= 8
+    }
+
+    /// Whether the upgrade to format 10 is unfinished, so that none of its rules applies yet.
+    pub fn replays_format9(&self) -> bool {
+        self.rules <= 9
     }
 
     /// The format that it is stored in, and that its next leader keeps to.

@@ -12,7 +12,7 @@ pub type Format = u8;
 pub type Tag = u16;
 
 /// The newest format that this release knows.
-pub const FORMAT: Format = 9;
+pub const FORMAT: Format = 10;
 /// A leader puts this format in force by itself, as no earlier program can be a member beside it.
 /// Each later one waits for an administrator.
 pub const FIRST_ROLLING_FORMAT: Format = 9;
@@ -53,7 +53,8 @@ pub fn added_by(format: Format) -> RangeInclusive<Tag> {
         7 => 46..=80,
         8 => 81..=113,
         9 => 114..=199,
-        _ => 200..=Tag::MAX,
+        10 => 200..=249,
+        _ => 250..=Tag::MAX,
     }
 }
 

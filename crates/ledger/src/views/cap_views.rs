@@ -185,8 +185,7 @@ impl Ledger {
     pub(crate) fn is_low(&self, slot: Slot) -> bool {
         let is_low = |count: Slot| {
             let units = self.caps[count].units();
-            let full = self.topped_up_to.0.get(&count).copied().unwrap_or(units.granted);
-            units.free + units.outstanding <= full / LOW_PART
+            units.free + units.outstanding <= self.count_when_full(count) / LOW_PART
         };
         !self.caps.is_revoked(slot) && self.caps.drawn_on(slot).any(is_low)
     }

@@ -59,7 +59,8 @@ impl Ledger {
                 6 => self.enter_format6(),
                 7 => self.enter_format7(),
                 8 => self.enter_format8(),
-                _ => self.enter_format9(),
+                9 => self.enter_format9(),
+                _ => self.index_added_windows(),
             }
         }
     }

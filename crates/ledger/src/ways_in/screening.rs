@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 
 use countdown_catalogue::lookalikes::ORDERS;
 use countdown_catalogue::pages::encoded_size;
-use countdown_model::command::Command;
+use countdown_model::command::{Command, Version};
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
-use countdown_model::limits::{COMMAND_BYTES, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
+use countdown_model::limits::{COMMAND_BYTES, DEPTH, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
 use countdown_model::team::TeamCommand;
 use countdown_model::writing::{CREATES, OVERWRITES};
-use countdown_model::{Name, Refusal, Release};
+use countdown_model::{CapId, Name, Refusal, Release};
 use countdown_tables::DeviceRef;
 
 use crate::call::unfinished;
@@ -41,6 +41,13 @@ impl Ledger {
         {
             return Err(unfinished());
         }
+        if let Some((share, version)) = publication(&request.command) {
+            require_root(version)?;
+            return self.shares.lookalikes.require_distinct(share, "share", &ORDERS);
+        }
+        if let Some((parent, issue, _)) = request.command.delegation() {
+            return self.require_a_level_for_members(by, parent, &issue.to);
+        }
         match (&request.command, self.admission(request.by)) {
             (Command::RequireRelease(release), Admission::Admin) if *release > Release::THIS => {
                 Err(Refusal::BadInput(format!(
@@ -55,25 +62,8 @@ impl Ledger {
                 self.devices.lookalikes.require_distinct(name, "device", &ORDERS)?;
                 self.devices.lookalikes.require_unlike_members(name)
             }
-            (
-                Command::Publish { version, .. }
-                | Command::PublishOn { version, .. }
-                | Command::PublishPart { version, .. }
-                | Command::PublishChanges { version, .. },
-                _,
-            ) if NO_ROOTS.contains(&version.root) => {
-                Err(Refusal::BadInput("no version can have that root".into()))
-            }
-            (Command::TakeUp { later, .. }, _) if NO_ROOTS.contains(&later.version.root) => {
-                Err(Refusal::BadInput("no version can have that root".into()))
-            }
-            (
-                Command::Publish { share, .. }
-                | Command::PublishOn { share, .. }
-                | Command::PublishPart { share, .. }
-                | Command::PublishChanges { share, .. },
-                _,
-            ) => self.shares.lookalikes.require_distinct(share, "share", &ORDERS),
+            (Command::TakeUp { later, .. }, _) => require_root(&later.version),
+            (Command::Revoke { cap }, _) => self.require_no_renewed_window(by, *cap),
             (
                 Command::Appoint { share, peer, .. } | Command::AppointOnDemand { share, peer, .. },
                 _,
@@ -85,17 +75,36 @@ impl Ledger {
             (Command::Grant { share, issue, for_mirror: true }, _) => {
                 self.require_room_on_mirrors(share, &issue.to)
             }
-            (Command::Commit(it), _) if NO_ROOTS.contains(&it.version.root) => {
-                Err(Refusal::BadInput("no version can have that root".into()))
-            }
-            (Command::Commit(it), _) => {
-                self.shares.lookalikes.require_distinct(&it.share, "share", &ORDERS)
-            }
             (Command::GrantCopy { share, .. }, _) => {
                 self.require_room_on_mirrors(share, &[self.devices[by].name.clone()])
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether `command` replaces an open invitation, or begins a share anew. A late command from
+    /// before it must not end what it begins.
+    pub fn starts_anew(&self, command: &Command) -> bool {
+        let is_over = |name| self.shares.named(name).map_or(true, |share| self.is_ended(share));
+        self.replaces_invitation(command) || publication(command).is_some_and(|it| is_over(it.0))
+    }
+
+    /// Nothing is read under a team's capability itself, but under its members' leaves.
+    fn require_a_level_for_members(
+        &self,
+        by: DeviceRef,
+        parent: CapId,
+        holders: &[Name],
+    ) -> Result<(), Refusal> {
+        let own = self.own_leaf(by, parent).and_then(|it| self.visible(by, it));
+        let is_deep = |slot| self.caps.lineage(slot).count() + 2 > DEPTH;
+        if holders.iter().any(Name::is_team) && own.is_ok_and(is_deep) {
+            return Err(Refusal::over_limit(
+                "levels of delegation, of which a team takes two",
+                DEPTH,
+            ));
+        }
+        Ok(())
     }
 
     /// Each change to an appointment goes through all that its mirror holds for the share. Any other
@@ -144,4 +153,23 @@ impl Ledger {
         };
         under_way >= LARGE_COMMANDS_PER_DEVICE
     }
+}
+
+/// The share that `command` publishes, and its next version.
+fn publication(command: &Command) -> Option<(&Name, &Version)> {
+    match command {
+        Command::Publish { share, version }
+        | Command::PublishOn { share, version, .. }
+        | Command::PublishPart { share, version, .. }
+        | Command::PublishChanges { share, version, .. } => Some((share, version)),
+        Command::Commit(it) => Some((&it.share, &it.version)),
+        _ => None,
+    }
+}
+
+fn require_root(version: &Version) -> Result<(), Refusal> {
+    if NO_ROOTS.contains(&version.root) {
+        return Err(Refusal::BadInput("no version can have that root".into()));
+    }
+    Ok(())
 }

@@ -194,3 +194,45 @@ fn long_trees_and_holdings_come_in_pages_with_parents_first() {
     assert_eq!(seen.len(), 4_504);
     assert_eq!(all("cy", &|cursor| Query::Holdings { cursor }).len(), 4_500);
 }
+
+#[test]
+fn a_count_is_as_low_after_a_renewal_or_a_lost_top_up_as_it_would_be_without() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 20);
+    world.refill("p0", report(cap, 0, 0, 19));
+    world.refill("p0", report(cap, 19, 0, 0));
+    let Done::Renewed { cap, .. } = world.ok("owner", Command::Renew { cap }) else {
+        panic!("not renewed")
+    };
+    assert_eq!((world.show(cap).reads_left, world.show(cap).is_low), (1, true));
+
+    let (cap, add) = (world.grant("ann", 1_000), vec![name("cy")]);
+    world.ok("owner", Command::ChangeOwners { share: name("reel"), add, remove: Vec::new() });
+    world.ok("cy", Command::TopUp { cap, reads: 100_000 });
+    world.ok("admin", remove("cy", false));
+    assert_eq!((world.show(cap).reads_left, world.show(cap).is_low), (1_000, false));
+}
+
+#[test]
+fn a_team_gets_no_delegation_at_a_level_that_leaves_none_for_its_members() {
+    let mut world = World::new();
+    world.add_crew();
+    let mut chain =
+        vec![world.issued("owner", grant(Issue { leaves: Some(99), ..issue(&["cy"], 9) }))[0]];
+    let delegate = |parent, to: &str| {
+        let to = vec![countdown_model::Name::of_holder(to).unwrap()];
+        Command::Delegate {
+            parent,
+            issue: Issue { to, leaves: Some(99), ..issue(&[], 9) },
+            pooled: true,
+        }
+    };
+    while let Ok(Done::Issued(ids)) = world.ask("cy", delegate(chain[chain.len() - 1], "cy")) {
+        chain.extend(ids);
+    }
+    let [.., last_for_a_team, last_for_a_device, _] = chain[..] else { panic!("{chain:?}") };
+    let refused = world.ask("cy", delegate(last_for_a_device, "team:crew")).unwrap_err();
+    assert!(refused.to_string().contains("a team takes two"), "{refused}");
+    let pool = world.issued("cy", delegate(last_for_a_team, "team:crew"))[0];
+    world.leaf("bob", pool);
+}

@@ -4,6 +4,7 @@ use countdown_ledger::Ledger;
 use countdown_model::command::Command;
 use countdown_model::consent::Consent;
 use countdown_model::mirror::CopyState;
+use countdown_model::query::{Answer, Query};
 use countdown_model::{GroupId, Hash, Outcome, Scope};
 
 use crate::copies::{p0, report, version};
@@ -163,4 +164,13 @@ fn a_device_with_an_old_store_shows_only_to_the_owners_of_that_restored_share() 
     assert!(!sees_bob(&world, "ann"));
     world.ok("bob", report);
     assert!(sees_bob(&world, "ann") && !sees_bob(&world, "nas"));
+}
+
+#[test]
+fn the_removal_of_an_untrusted_owner_names_the_mirror_that_it_appointed() {
+    let mut world = restored(&with_every_right(), "ann");
+    world.ok("admin", remove("ann", false));
+    let told = world.query("admin", Query::Appointees { device: name("ann"), cursor: 0 });
+    let Ok(Answer::Appointees(told)) = told else { panic!("{told:?}") };
+    assert_eq!(Vec::from_iter(told.rows.iter().map(|it| it.device.as_str())), ["nas"]);
 }

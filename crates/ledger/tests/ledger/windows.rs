@@ -2,7 +2,7 @@
 
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::query::{Answer, CapState, Query};
-use countdown_model::{CapId, Outcome, Refusal};
+use countdown_model::{CapId, Name, Outcome, Refusal};
 
 use crate::copies::publish;
 use crate::following::{follow, named};
@@ -119,4 +119,60 @@ fn a_command_that_would_change_only_one_window_is_refused_and_names_the_job() {
     }
     world.revoke(job);
     assert_eq!(world.revoke(cap).revoked, 0);
+}
+
+#[test]
+fn a_window_is_no_way_to_revoke_a_job_that_was_renewed() {
+    for is_a_teams in [false, true] {
+        let mut world = World::new();
+        world.add_crew();
+        let grant = if is_a_teams { world.grant_to_crew(500, 2) } else { world.grant("bob", 500) };
+        world.ok("owner", add(grant, 1));
+        let job = if is_a_teams { world.leaf("bob", grant) } else { grant };
+        let cap = open(&mut world, "bob", job)[0];
+        world.ok("owner", Command::Renew { cap: grant });
+
+        let told = world.ask("owner", Command::Revoke { cap }).unwrap_err().to_string();
+        assert!(told.contains(&format!("this is a window of {job}")), "{told}");
+        assert_eq!(world.revoke(job).revoked, 1);
+        assert_eq!(world.revoke(cap).revoked, 0);
+    }
+}
+
+#[test]
+fn the_windows_that_an_owner_added_go_with_it_and_the_others_stay() {
+    let owners = |add, remove| Command::ChangeOwners { share: name("reel"), add, remove };
+    let endings = [remove("cy", false), owners(vec![], vec![name("cy")])];
+    for (ending, case) in endings.iter().flat_map(|it| (0..8).map(move |case| (it, case))) {
+        let [is_a_teams, is_renewed, is_upgraded] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut world = World::new();
+        world.add_crew();
+        world.ok("owner", owners(vec![name("cy")], vec![]));
+        let to = if is_a_teams { "team:crew" } else { "bob" };
+        let issue = Issue { to: vec![Name::of_holder(to).unwrap()], ..issue(&[], 1_000) };
+        let mut cap = world.issued("owner", follow(issue))[0];
+        world.ok("owner", add(cap, 1));
+        world.ok("cy", add(cap, 3));
+        if is_renewed {
+            let Done::Renewed { cap: new, .. } = world.ok("owner", Command::Renew { cap }) else {
+                panic!("not renewed")
+            };
+            cap = new;
+        }
+        if is_upgraded {
+            world = World { runs: world.runs, ..World::on(world.ledger.rolled_back_to(9)) };
+            world.position = 1_000;
+        }
+        let job = if is_a_teams { world.leaf("bob", cap) } else { cap };
+        let windows = open(&mut world, "bob", job);
+        windows.iter().for_each(|it| _ = world.refill("p0", report(*it, 0, 0, 8)));
+
+        let receipt = world.receipt("admin", ending.clone());
+        assert_eq!((receipt.revoked, receipt.outstanding), (3, 3 * 8), "{ending:?}, {case}");
+        assert_eq!(world.receipt("admin", ending.clone()).outstanding, 3 * 8);
+        assert_eq!((world.show(job).windows, open(&mut world, "bob", job)), (2, vec![windows[0]]));
+        let told = world.query("admin", Query::TopUps { device: name("cy"), cursor: 0 });
+        let Ok(Answer::TopUps(told)) = told else { panic!("{told:?}") };
+        assert_eq!(Vec::from_iter(told.rows.iter().map(|it| it.id)), [cap]);
+    }
 }
