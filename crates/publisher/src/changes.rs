@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::bail;
-use countdown_content::Catalog;
+use countdown_content::{Catalog, Places};
 use countdown_model::words::counted;
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_publishing::{Excludes, FoldersRules, Proposal, Shared};
@@ -59,7 +59,8 @@ pub(super) fn require_current_ignore_file(
     let path = Excludes::FILE.parse()?;
     let lines = Excludes::new(&as_meant(&folders.text), &[], &[]);
     let is_listed = |it: &SharePath| lines.hide(it, false);
-    let is_anothers = |it: &SharePath| folder.join(it.as_str()).symlink_metadata().is_err();
+    let places = Places::of(folder);
+    let is_anothers = |it: &SharePath| places.status(it).is_err();
     if folders.conflicts_with(version.kind_of(&path)?.as_ref())
         || (folders.is_changed
             && !folders.is_main

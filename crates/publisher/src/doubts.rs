@@ -9,6 +9,7 @@ use std::fs::Metadata;
 use std::path::Path;
 use std::time::SystemTime;
 
+use countdown_content::Places;
 use countdown_model::excludes::{Basis, is_mark};
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{Hash, Name, Refusal, SharePath};
@@ -96,8 +97,9 @@ impl Doubts {
         newest: &Entries,
     ) -> Result<(), Refusal> {
         let added = mine.keys().filter(|path| !path.is_root() && !newest.contains_key(*path));
+        let places = Places::of(folder);
         let is_in_doubt =
-            |path: &&SharePath| !self.others.is_empty() || was_there_already(folder, path, newest);
+            |path: &&SharePath| !self.others.is_empty() || was_there_already(&places, path, newest);
         let doubtful = deepest(added.filter(is_in_doubt).cloned().collect());
         if doubtful.is_empty() {
             return Ok(());
@@ -121,11 +123,11 @@ fn mark_of(owners_number: u64) -> Hash {
 }
 
 /// Whether `path` is no later than the folder above it is in `newest`. Making a name dates its folder.
-fn was_there_already(folder: &Path, path: &SharePath, newest: &Entries) -> bool {
+fn was_there_already(places: &Places, path: &SharePath, newest: &Entries) -> bool {
     let Some(then) = path.parent().and_then(|above| newest.get(&above)?.modified()) else {
         return false;
     };
     let earliest = |it: Metadata| it.created().into_iter().chain(it.modified()).min();
-    let since = folder.join(path.as_str()).symlink_metadata().ok().and_then(earliest);
+    let since = places.status(path).ok().and_then(earliest);
     since.is_none_or(|since| since <= SystemTime::from(then))
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use countdown_content::{Catalog, FileEntry};
+use countdown_content::{Catalog, FileEntry, Places};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
 use countdown_model::words::shown;
@@ -250,7 +250,8 @@ impl Share {
         let Some(scope) = scope else { return false };
         let lines = Excludes::new(&as_meant(&folders.text), &[], &[]);
         let shared = facts.newest.and_then(|it| it.entries(&scope).ok()).unwrap_or_default();
-        let has = |it: &SharePath| self.folder.join(it.as_str()).is_file();
+        let places = Places::of(&self.folder);
+        let has = |it: &SharePath| places.find(it).is_file();
         let mut published = folders.recorded_files.iter().chain(shared.keys());
         published.any(|it| !it.is_root() && scope.covers(it) && lines.hide(it, false) && has(it))
     }

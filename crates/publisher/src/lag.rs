@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_content::Library;
+use countdown_content::{Library, Places};
 use countdown_model::{Name, Scope, SharePath};
 use countdown_publishing::{Had, Sharing};
 use countdown_receiver::{Found, Lag};
@@ -44,7 +44,8 @@ pub(super) async fn lag_at(
             lag.shared.insert(path, shared.cloned().map_or(Found::Nothing, found_of));
         }
     }
-    had.retain(|path, it| it.has_left(kinds.get(path), || folder.join(path.as_str()).is_symlink()));
+    let places = Places::of(folder);
+    had.retain(|path, it| it.has_left(kinds.get(path), || places.find(path).is_symlink()));
     // A file also leaves the share by an exclude or an `unshare`, and the folder may then have its only copy.
     let traces = Vec::from_iter(had.iter().filter_map(|(path, it)| it.trace(path)));
     let found = client.replacements(name, &traces).await?;

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, bail};
-use countdown_content::{Catalog, Library};
+use countdown_content::{Catalog, Library, Places};
 use countdown_model::{Refusal, Scope, SharePath};
 use countdown_publishing::{Change, Excludes, Shared, Sightings, Withheld, Withhold};
 use countdown_wire::Home;
@@ -63,9 +63,9 @@ impl Share {
         for path in draft.copies_of(&places, &version)? {
             suspects.entry(path).or_default();
         }
-        let files = rules.withheld_files();
+        let (files, places) = (rules.withheld_files(), Places::of(&self.folder));
         for Change { path, .. } in draft.changes.iter().filter(|_| !files.is_empty()) {
-            if file_id(&self.folder.join(path.as_str())).is_some_and(|it| files.contains(&it)) {
+            if file_id(&places.find(path)).is_some_and(|it| files.contains(&it)) {
                 suspects.entry(path.clone()).or_default();
             }
         }
@@ -118,8 +118,9 @@ impl Share {
 
     /// All that is on disk at or below the withheld paths.
     fn withheld_places(&self, rules: &Rules) -> Vec<PathBuf> {
-        let places = rules.withheld().0.keys().map(|path| self.folder.join(path.as_str()));
-        let (mut waiting, mut files) = (Vec::from_iter(places), Vec::new());
+        let places = Places::of(&self.folder);
+        let tops = rules.withheld().0.keys().map(|path| places.find(path));
+        let (mut waiting, mut files) = (Vec::from_iter(tops), Vec::new());
         while let Some(place) = waiting.pop() {
             let inside = place.read_dir().ok().filter(|_| !place.is_symlink());
             waiting.extend(inside.into_iter().flatten().flatten().map(|it| it.path()));
@@ -129,8 +130,8 @@ impl Share {
     }
 
     fn undecided(&self, rules: &Rules, seen: &Sightings) -> Option<String> {
-        let is_here =
-            |path: &&SharePath| self.folder.join(path.as_str()).symlink_metadata().is_ok();
+        let places = Places::of(&self.folder);
+        let is_here = |path: &&SharePath| !places.lacks(path);
         let withheld = Vec::from_iter(rules.withheld().0.keys().filter(is_here).cloned());
         let exposed = seen.iter().find(|(path, _)| !withheld.contains(path)).map(|(path, by)| {
             format!(

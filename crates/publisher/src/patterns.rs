@@ -3,6 +3,7 @@
 use std::path::{Path, absolute};
 
 use anyhow::Result;
+use countdown_content::Places;
 use countdown_model::excludes::Basis;
 use countdown_model::words::shown;
 use countdown_model::{Refusal, escape};
@@ -43,7 +44,9 @@ impl Share {
         for pattern in self.excludes.iter().filter(|it| it.trim_end_matches('/').contains('/')) {
             self.require_no_link_on_the_way(pattern)?;
             let first = pattern.split('/').find(|part| !part.is_empty()).unwrap_or_default();
-            if !is_plain(first) || self.folder.join(first).symlink_metadata().is_ok() {
+            if !is_plain(first)
+                || first.parse().is_ok_and(|it| Places::of(&self.folder).status(&it).is_ok())
+            {
                 continue;
             }
             let (path, pattern) = (Path::new(pattern), escape(pattern));
@@ -68,10 +71,12 @@ impl Share {
         let inside = pattern.trim_start_matches('/');
         let slashes = inside.trim_end_matches('/').match_indices('/');
         let mut ways = slashes.map(|(at, _)| inside.split_at(at)).filter(|(way, _)| is_plain(way));
-        let Some((link, rest)) = ways.find(|(way, _)| top.join(way).is_symlink()) else {
-            return Ok(());
-        };
-        let target = top.join(link).canonicalize();
+        let places = Places::of(&top);
+        let found = ways.find_map(|(way, rest)| {
+            Some((way, rest, places.find(&way.parse().ok()?))).filter(|it| it.2.is_symlink())
+        });
+        let Some((link, rest, place)) = found else { return Ok(()) };
+        let target = place.canonicalize();
         let Some(target) = target.as_ref().ok().and_then(|it| it.strip_prefix(&top).ok()) else {
             return Ok(());
         };

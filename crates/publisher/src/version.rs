@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{Library, LibraryError, Loss};
+use countdown_content::{Library, LibraryError, Loss, Places};
 use countdown_mirror::held_nowhere;
 use countdown_model::command::Version;
 use countdown_model::query::{Publication, ShareView, VersionView};
@@ -273,11 +273,11 @@ fn shrunk(folder: &Path, loss: Loss) -> Refusal {
         }
         Loss::Hidden(path) => format!(
             "a disk is now mounted on `{}`, and hides files that were shared from there",
-            shown(&folder.join(path.as_str()))
+            shown(&Places::of(folder).find(&path))
         ),
         Loss::Disk(path) => format!(
             "a disk was mounted on `{}`, and its files are gone",
-            shown(&folder.join(path.as_str()))
+            shown(&Places::of(folder).find(&path))
         ),
     };
     Refusal::BadInput(format!(

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
-use countdown_content::Library;
+use countdown_content::{Library, Places};
 use countdown_host::files;
 use countdown_mirror::WithdrawnList;
 use countdown_model::limits::TRACES_PER_CALL;
@@ -180,7 +180,8 @@ impl<'a> Withdrawals<'a> {
         let at_break = kept.iter().filter(|it| it.view.is_some_and(|it| is_at_break(it.number)));
         let break_time = at_break.filter_map(|it| Some(it.published.as_ref()?.unix_ms)).min();
         let break_time = break_time.map(|it| UNIX_EPOCH + Duration::from_millis(it));
-        let date = |path: &SharePath| folder.join(path.as_str()).symlink_metadata()?.modified();
+        let places = Places::of(folder);
+        let date = |path: &SharePath| places.status(path)?.modified();
         let old = proposal
             .doubtful_if_old
             .iter()

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use countdown_content::store::canonical;
-use countdown_content::{Catalog, Kind, LibraryError, Link};
+use countdown_content::{Catalog, Kind, LibraryError, Link, Places};
 use countdown_model::SharePath;
 
 use crate::Excludes;
@@ -44,7 +44,7 @@ struct Named {
 struct Search<'a> {
     excludes: &'a Excludes,
     /// The shared folder.
-    top: &'a Path,
+    places: Places,
     /// With the files that it has left unfinished. Without a version, the folder itself is searched.
     version: Option<(&'a Catalog, &'a BTreeSet<SharePath>)>,
 }
@@ -59,12 +59,13 @@ impl Excludes {
         folder: &Path,
         unfinished: &BTreeSet<SharePath>,
     ) -> Result<Sightings, LibraryError> {
-        Search { excludes: self, top: folder, version: Some((version, unfinished)) }.run()
+        Search { excludes: self, places: Places::of(folder), version: Some((version, unfinished)) }
+            .run()
     }
 
     /// [`Self::behind_links`] for when no version can be made. It may list all of the `folder`.
     pub fn behind_links_in(&self, folder: &Path) -> Result<Sightings, LibraryError> {
-        Search { excludes: self, top: folder, version: None }.run()
+        Search { excludes: self, places: Places::of(folder), version: None }.run()
     }
 }
 
@@ -109,7 +110,7 @@ impl Search<'_> {
                 let is_named = |by: &SharePath| {
                     matches(&ways.links, by) && !excludes.exclude(by.as_str(), false)
                 };
-                links.extend(links_on_disk(self.top, &at, is_named));
+                links.extend(links_on_disk(&self.places, &at, is_named));
                 links.sort();
                 links.dedup();
             }
@@ -152,7 +153,7 @@ impl Search<'_> {
             let named = Named { name: path.name().into(), is_folder, link: None };
             (!self.excludes.exclude(path.as_str(), is_folder)).then_some(named)
         };
-        let entries = self.top.join(folder.as_str()).read_dir();
+        let entries = self.places.find(folder).read_dir();
         entries.into_iter().flatten().flatten().filter_map(named).collect()
     }
 }
@@ -189,9 +190,9 @@ fn matches(ways: &Patterns, path: &SharePath) -> bool {
     ways.leaves_out(path.as_str().as_bytes(), true).is_some()
 }
 
-/// The links in one folder on disk that lead to a place below `top`, with that place.
+/// The links in one folder on disk that lead to a place in the shared folder, with that place.
 fn links_on_disk(
-    top: &Path,
+    places: &Places,
     at: &Reached,
     is_named: impl Fn(&SharePath) -> bool,
 ) -> Vec<(SharePath, String)> {
@@ -202,8 +203,8 @@ fn links_on_disk(
             .ok()
             .filter(&is_named)?;
         let target = entry.path().canonicalize().ok()?;
-        Some((by, target.strip_prefix(top.canonicalize().ok()?).ok()?.to_str()?.into()))
+        Some((by, target.strip_prefix(places.top().canonicalize().ok()?).ok()?.to_str()?.into()))
     };
-    let entries = top.join(at.folder.as_str()).read_dir();
+    let entries = places.find(&at.folder).read_dir();
     entries.into_iter().flatten().flatten().filter_map(follow).collect()
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use countdown_content::store::{
     Format, Node, Reader, Scan, ShareDir, Status, StoredVersion, Tree, is_gone, small_files,
 };
-use countdown_content::{LibraryError, Loss, Wait};
+use countdown_content::{LibraryError, Loss, Places, Wait};
 use countdown_model::{GroupId, Name, Scope, SharePath};
 
 use crate::Sharing;
@@ -42,8 +42,8 @@ impl Sharing<'_> {
         let disks = Disks::load(&self.library.layout().share_dir(name), folder, Some(group))?;
         for disk in disks.known.iter().filter(|it| !it.place.is_root() && path.is_within(&it.place))
         {
-            let status =
-                Tree::open(folder).and_then(|it| Status::of(&it.entry(disk.place.as_str())?));
+            let place = Places::of(folder).spelling(&disk.place);
+            let status = Tree::open(folder).and_then(|it| Status::of(&it.entry(&place)?));
             if !status.is_ok_and(|it| it.is_mount) && disks.is_expected(disk, None)? {
                 return Ok(Some(disk.place.clone()));
             }
@@ -117,7 +117,7 @@ impl Disks {
             let is_own = path.is_absolute() || head.is_main;
             let place =
                 if path.is_absolute() { path.strip_prefix(folder).ok() } else { Some(&*path) };
-            let place = place.and_then(|it| SharePath::canonical(it.to_str()?).ok());
+            let place = place.and_then(|it| it.to_str()?.parse::<SharePath>().ok());
             let place = place.filter(|it| it.is_root() || head.disks.is_none());
             let seen_from = if is_own { view.clone() } else { View::default() };
             known.extend(place.map(|place| Disk { place, has_the_files: true, seen_from }));
@@ -206,9 +206,10 @@ impl Disks {
         let mut after = before.clone().unwrap_or_default();
         after.retain(|path| {
             !path.starts_with(&self.folder)
-                && !settled.iter().any(|it| path == Path::new(it.as_str()))
+                && !settled.iter().any(|it| path.to_str() == Some(it.as_str()))
         });
-        let paths = own.filter(|it| it.has_the_files).map(|it| self.folder.join(it.place.as_str()));
+        let places = Places::of(&self.folder);
+        let paths = own.filter(|it| it.has_the_files).map(|it| places.find(&it.place));
         after.extend(paths.map(|path| path.components().collect::<PathBuf>()));
         if before.as_ref() == Some(&after) {
             return Ok(());
@@ -226,7 +227,7 @@ impl Disks {
         if self.view.has_mounts_of(&disk.seen_from) {
             return Ok(true);
         }
-        let names = self.folder.join(disk.place.as_str()).read_dir();
+        let names = Places::of(&self.folder).find(&disk.place).read_dir();
         let is_bare = names.map_or(true, |mut names| names.next().is_none());
         Ok(is_bare && !self.had_below(&disk.place, newest)?.is_empty())
     }
@@ -244,7 +245,8 @@ impl Disks {
         if self.record.is_none() && newest.is_none() {
             return Ok(Vec::from_iter(scanned.is_empty().then(|| place.clone())));
         }
-        let status = |path: &SharePath| Status::of(&tree.entry(path.as_str())?);
+        let places = Places::of(&self.folder);
+        let status = |path: &SharePath| Status::of(&tree.entry(&places.spelling(path))?);
         let mut lost = self.had_below(place, newest)?;
         lost.retain(|path| !scanned.contains(path));
         // The scan passes over what is excluded, unreadable or outside `only`.

@@ -195,7 +195,7 @@ pub fn frames_left(
             if name
                 .sequence()
                 .is_some_and(|(prefix, _, suffix)| sequences.contains(&(prefix, suffix)))
-                && let Ok(path) = folder.join(name.as_str())
+                && let Ok(path) = folder.join(name.name())
                 && !named.contains(&path)
                 && sender.writer.terms.scope.covers(&path)
                 && Change::new(sender.clone(), (&path).into(), Action::Delete, Replace::Any)

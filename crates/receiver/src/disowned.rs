@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use countdown_content::Places;
 use countdown_model::{CapId, Name, SharePath};
 use countdown_wire::Home;
 
@@ -28,7 +29,8 @@ pub fn disown_replaced_files(home: &Home, folder: &Path, share: &Name) {
 
 /// Marks each of the `files` whose path now has another file. Those of one writer must be together.
 pub fn mark_replaced(area: &Area, mut files: Vec<(CapId, SharePath, Written)>) -> io::Result<()> {
-    files.retain(|(cap, path, it)| is_replaced(area, path, it) && !has(area, *cap, path, it));
+    let places = Places::of(&area.top);
+    files.retain(|(cap, path, it)| is_replaced(&places, path, it) && !has(area, *cap, path, it));
     for of_one in files.chunk_by(|one, other| one.0 == other.0) {
         let folder = area.make(&[FOLDER, &of_one[0].0.to_string()])?;
         for (cap, path, written) in of_one {
@@ -61,8 +63,8 @@ pub fn forget(area: &Area, cap: CapId) {
 }
 
 /// Only whole seconds count, as an owner may see the folder through a mount that drops the rest.
-fn is_replaced(area: &Area, path: &SharePath, written: &Written) -> bool {
-    area.top.join(path.as_str()).symlink_metadata().is_ok_and(|now| {
+fn is_replaced(places: &Places, path: &SharePath, written: &Written) -> bool {
+    places.status(path).is_ok_and(|now| {
         now.len() != written.content.size
             || written.modified.is_some_and(|(seconds, _)| seconds != now.mtime())
     })

@@ -58,7 +58,7 @@ impl Inbox {
 async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Excludes>, Refusal> {
     let own = store.clone();
     let catch_up = move || {
-        own.layout.forget_spellings();
+        own.layout.places.forget();
         own.require_disk().map(|()| own.log.catch_up())
     };
     store.disk().wait_for(catch_up).await?;

@@ -119,7 +119,7 @@ pub(crate) fn require_disks(
         if let Some(place) = missing.map_err(io::Error::other)? {
             let why = format!(
                 "a disk was mounted on `{}`; mount it, or give it up with `countdown share --allow-shrink`",
-                store.area.top.join(place.as_str()).display()
+                store.layout.places.find(&place).display()
             );
             return Err(io::Error::new(MISSING_DISK, why));
         }

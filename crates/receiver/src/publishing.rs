@@ -131,7 +131,7 @@ impl Publishing {
         let all = std::mem::take(ready);
         let store = self.store.clone();
         let plan = move || {
-            store.layout.forget_spellings();
+            store.layout.places.forget();
             Ok(planning::plan(all, &shared))
         };
         let (planned, rest) = self.store.disk().wait_for(plan).await?;

@@ -80,12 +80,10 @@ impl Spot {
     /// The disk may have the name in any Unicode form. A new one is `spelled` as its writer has it.
     fn look_up(&mut self, layout: &Layout, name: &str, spelled: &str) -> io::Result<()> {
         (self.name, self.status) = (spelled.into(), status_of(&self.folder, spelled)?);
-        if self.status.is_none() && !spelled.is_ascii() {
-            let other = layout.other_spelling((&self.way, &self.folder), name)?;
-            let other = other.as_deref().unwrap_or(name);
-            if let Some(found) = status_of(&self.folder, other)? {
-                (self.name, self.status) = (other.into(), Some(found));
-            }
+        if self.status.is_none()
+            && let Some(other) = layout.places.name_in((&self.way, self.folder.as_fd()), name)?
+        {
+            (self.status, self.name) = (status_of(&self.folder, &other)?, other);
         }
         Ok(())
     }
@@ -238,6 +236,8 @@ pub fn names_in(folder: &File) -> io::Result<Vec<String>> {
 
 pub fn status_of(folder: &File, name: &str) -> io::Result<Option<Stat>> {
     match rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
+        // A name that the disk has in one Unicode form may be too long for it in another.
+        Err(Errno::NOENT | Errno::NAMETOOLONG) if !name.is_ascii() => Ok(None),
         Err(Errno::NOENT) => Ok(None),
         status => Ok(Some(status?)),
     }

@@ -53,7 +53,7 @@ pub fn frames_to_trim(
         let names = if spot.is_last { names_in(&spot.folder)? } else { Vec::new() };
         // Parsing brings a name to the share's Unicode form.
         let names = names.iter().filter_map(|name| name.parse::<SharePath>().ok());
-        let paths = names.filter_map(|name| ranges[0].folder.join(name.as_str()).ok());
+        let paths = names.filter_map(|name| ranges[0].folder.join(name.name()).ok());
         for path in paths.filter(|it| trim.covers(it) && scope.covers(it) && !named.contains(it)) {
             let is_shared = only_shared.remove(&path);
             let deletion =

@@ -4,6 +4,7 @@ mod options;
 mod report;
 
 use anyhow::Result;
+use countdown_content::Places;
 use countdown_model::{Refusal, Scope, SharePath};
 
 pub use self::options::Share;
@@ -35,7 +36,7 @@ async fn only(share: &countdown_publisher::Share) -> Result<Option<Scope>, Refus
         return Ok(None);
     }
     share.paths.iter().try_for_each(|path| require_a_name(path))?;
-    let exists =
-        async |path: &SharePath| Ok(share.folder.join(path.as_str()).symlink_metadata().is_ok());
+    let places = Places::of(&share.folder);
+    let exists = async |path: &SharePath| Ok(places.status(path).is_ok());
     with_whole_sequences(&Scope::parse(&share.paths)?, &Scope::everything(), exists).await.map(Some)
 }

@@ -161,7 +161,7 @@ impl Mirrored<'_> {
             let Whence::LastPlace = whence else { return Some(object) };
             let copy = inventory.last_known(entry)?;
             if copy.has_got_name(path) {
-                return Some(copy.spot.site.spelled(Some(path.as_str())));
+                return Some(copy.spot.site.spelled(Some(&copy.own_spelling(path))));
             }
             let is_sound = packs.have_tree_of(&copy) && copy.is_untouched(&SharePath::root());
             Some(copy.spot.site).filter(|site| !is_sound && *site != object)

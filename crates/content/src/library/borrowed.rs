@@ -65,6 +65,8 @@ impl Mirrored<'_> {
                 inventory.is_duplicate(own.entry.hash, it.stamp, || reader.read(path, &own).is_ok())
             })
         };
-        !copy.is_within(&self.store, &[]) && !is_own() && !copy.at_own_path().is_some_and(is_equal)
+        !copy.is_within(&self.store, &[])
+            && !is_own()
+            && !copy.at_own_path(path).is_some_and(is_equal)
     }
 }

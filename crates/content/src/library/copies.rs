@@ -145,8 +145,7 @@ impl Library {
         }
         let Some((copy, fault)) = own else { return Ok(Search::NoCopy) };
         let spelled = version.spelled(wanted.path)?;
-        let named = spelled.as_ref().and_then(|it| copy.named(it));
-        let last = [Some(recent::of(&version.share_dir, &copy)), copy.at_own_path(), named];
+        let last = [Some(recent::of(&version.share_dir, &copy)), copy.at_own_path(wanted.path)];
         if let Some(file) = last.iter().flatten().find_map(|it| read(version, it).ok()) {
             return Ok(Search::Found(file));
         }

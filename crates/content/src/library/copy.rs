@@ -12,8 +12,8 @@ use rustix::io::Errno;
 
 use super::disk::{Status, Tree};
 use super::inode::Inode;
-use crate::FileEntry;
 use crate::file_tree::FileTree;
+use crate::{FileEntry, Places};
 
 #[derive(Clone, PartialEq)]
 pub struct FileCopy {
@@ -75,7 +75,7 @@ impl FileCopy {
         let tree = Tree::open(&self.spot.site.folder)?;
         match tree.entry(self.on_disk(path)) {
             Err(error) if is_gone(&error) && self.is_staged() && !path.is_root() => {
-                tree.entry(path.as_str())
+                tree.entry(&self.own_spelling(path))
             }
             opened => opened,
         }
@@ -125,16 +125,15 @@ impl FileCopy {
             .map_or_else(|error| is_gone(&error), |it| it.kind != FileType::RegularFile)
     }
 
-    /// The file in the same folder that has the path which is asked for, if this copy may have another.
-    pub fn at_own_path(&self) -> Option<Self> {
-        let site = self.spot.site.spelling.as_ref().map(|_| self.spot.site.spelled(None))?;
-        Some(Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } })
+    /// How its folder spells `path` now, wherever this copy is in it.
+    pub fn own_spelling(&self, path: &SharePath) -> String {
+        Places::of(&self.spot.site.folder).spelling(path)
     }
 
-    /// The same for a delivery's file, whose name is `spelled` in another Unicode form.
-    pub fn named(&self, spelled: &str) -> Option<Self> {
-        self.spot.site.spelling.as_ref().filter(|it| ***it != *spelled && !spelled.is_ascii())?;
-        let site = self.spot.site.spelled(Some(spelled));
+    /// The file in the same folder that has `path`, if this copy may have another.
+    pub fn at_own_path(&self, path: &SharePath) -> Option<Self> {
+        self.spot.site.spelling.as_ref()?;
+        let site = self.spot.site.spelled(Some(&self.own_spelling(path)));
         Some(Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } })
     }
 

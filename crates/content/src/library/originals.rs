@@ -48,7 +48,7 @@ impl Library {
             let copy = if is_adopted { share_dir.inventory.get(entry) } else { own };
             let copy = copy.filter(|it| scope.covers(&path) && !it.is_within(&store, &[]));
             // The inventory names only one of several equal files.
-            let at_own_path = copy.as_ref().and_then(FileCopy::at_own_path);
+            let at_own_path = copy.as_ref().and_then(|it| it.at_own_path(&path));
             for file in copy.iter().chain(&at_own_path).flat_map(|it| it.open(&path)) {
                 let unmarked = || marks::of_path(&SharePath::root());
                 all.insert(marks::of_file(&file, &fronts).unwrap_or_else(unmarked));
@@ -77,7 +77,7 @@ impl Mirrored<'_> {
             let copy = self.share_dir.inventory.get(*entry);
             let adopted = copy.filter(|it| !it.is_within(&self.store, &[]));
             // The inventory names only one of several equal files.
-            let own = adopted.as_ref().and_then(FileCopy::at_own_path);
+            let own = adopted.as_ref().and_then(|it| it.at_own_path(path));
             adopted.iter().chain(&own).any(|it| may_be(*original, path, it))
         });
         judged.collect()

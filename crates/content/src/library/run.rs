@@ -8,7 +8,7 @@ use countdown_model::{Hash, Name, Scope, SharePath};
 use rayon::prelude::*;
 
 use super::choice::Chooser;
-use super::copy::{FileCopy, Site, Spot, is_gone};
+use super::copy::{FileCopy, Site, Spot};
 use super::disk::Tree;
 use super::hashing::Hasher;
 use super::layout::{ShareDir, TREES, TreePacks};
@@ -17,7 +17,7 @@ use super::stored_folder::{Address, FolderWriter};
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
 use super::{Library, LibraryError, Origin, Progress, problems};
-use crate::Attributes;
+use crate::{Attributes, Places};
 
 pub struct Run {
     pub share_dir: ShareDir,
@@ -25,6 +25,7 @@ pub struct Run {
     /// That of the copies in `folder`.
     pub site: Arc<Site>,
     pub tree: Tree,
+    pub places: Places,
     packs: TreePacks,
     pub suspects: Suspects,
     _lock: File,
@@ -38,8 +39,8 @@ impl Run {
         let _lock = share_dir.lock()?;
         let suspects = Suspects::of(&share_dir, problems::list(&share_dir)?);
         let (packs, folder) = (share_dir.tree_packs(), Arc::<Path>::from(folder));
-        let site = Site::new(folder.clone());
-        Ok(Self { share_dir, folder, site, tree, packs, suspects, _lock })
+        let (site, places) = (Site::new(folder.clone()), Places::of(&folder));
+        Ok(Self { share_dir, folder, site, tree, places, packs, suspects, _lock })
     }
 
     pub fn scan(&self, only: &Scope, excludes: &impl Chooser) -> Result<Scan, LibraryError> {
@@ -57,7 +58,7 @@ impl Run {
 
     /// Whether the folder may have something at `path`.
     pub fn has(&self, path: &SharePath) -> bool {
-        !self.folder.join(path.as_str()).symlink_metadata().is_err_and(|it| is_gone(&it))
+        !self.places.lacks(path)
     }
 
     /// Whether there is no reason to doubt `copy` of `path`, or its tree.

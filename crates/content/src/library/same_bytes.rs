@@ -8,7 +8,8 @@ use std::sync::OnceLock;
 
 use countdown_model::{Hash, Scope, SharePath};
 
-use super::disk::{Status, Tree};
+use super::disk::Status;
+use super::run::Run;
 use super::stored_version::StoredVersion;
 use crate::{FileEntry, Modified};
 
@@ -18,7 +19,7 @@ type Look = (u64, Modified);
 pub struct SameBytes<'a> {
     earlier: &'a [&'a StoredVersion],
     only: Scope,
-    tree: &'a Tree,
+    run: &'a Run,
     sought: HashSet<Look>,
     /// The earlier files that have left their places. Read once some file is unfinished.
     moved: OnceLock<HashMap<Look, HashSet<Hash>>>,
@@ -34,11 +35,11 @@ impl<'a> SameBytes<'a> {
     pub fn new(
         earlier: &'a [&'a StoredVersion],
         only: Scope,
-        tree: &'a Tree,
+        run: &'a Run,
         statuses: impl Iterator<Item = Status>,
     ) -> Self {
         let sought = statuses.filter(|_| !earlier.is_empty()).map(look).collect();
-        Self { earlier, only, tree, sought, moved: OnceLock::new() }
+        Self { earlier, only, run, sought, moved: OnceLock::new() }
     }
 
     /// The hashes that the file at `path` may have had, if it has been neither written nor dated.
@@ -56,7 +57,8 @@ impl<'a> SameBytes<'a> {
         let mut moved: HashMap<_, HashSet<_>> = HashMap::new();
         let is_wanted = |path: &SharePath, _| path.is_root() || self.only.reveals(path);
         let is_at = |path: SharePath, sought| {
-            let status = self.tree.entry(path.as_str()).and_then(|file| Status::of(&file));
+            let file = self.run.tree.entry(&self.run.places.spelling(&path));
+            let status = file.and_then(|file| Status::of(&file));
             status.is_ok_and(|status| look(status) == sought)
         };
         for folder in self.earlier.iter().flat_map(|it| it.folders(0, is_wanted)).flatten() {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use countdown_content::{Kind, RECORD_FOLDER};
+use countdown_content::{Kind, Places, RECORD_FOLDER};
 use countdown_host::{Turn, durable};
 use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use parking_lot::Mutex;
@@ -124,7 +124,7 @@ impl Record {
     /// The disks that are mounted in the folder now, and are not `known`.
     pub(crate) fn new_disks(&self, known: &[Disk]) -> io::Result<Vec<Disk>> {
         let top = self.folder().canonicalize()?;
-        let (view, mut new) = (View::of(&top), Vec::new());
+        let (view, places, mut new) = (View::of(&top), Places::of(&top), Vec::new());
         for mount in countdown_host::mounts::within(&top) {
             let Some(Ok(place)) = mount.place.to_str().map(str::parse::<SharePath>) else {
                 continue;
@@ -136,7 +136,7 @@ impl Record {
             {
                 continue;
             }
-            let is_there = |path: &SharePath| top.join(path.as_str()).symlink_metadata().is_ok();
+            let is_there = |path: &SharePath| places.status(path).is_ok();
             let has_the_files = self.paths_below(&place)?.iter().all(is_there);
             new.push(Disk { place, has_the_files, seen_from: view.clone() });
         }

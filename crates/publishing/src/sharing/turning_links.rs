@@ -41,7 +41,7 @@ pub(super) fn unsettled(
 
 /// Whether the link was made or renamed too late for the watch to know of its target.
 fn has_just_changed(run: &Run, path: &SharePath, watched: &Watched) -> bool {
-    let Ok(link) = run.folder.join(path.as_str()).symlink_metadata() else { return false };
+    let Ok(link) = run.places.status(path) else { return false };
     let changed = UNIX_EPOCH + Duration::new(link.ctime().max(0) as u64, link.ctime_nsec() as u32);
     (watched.as_of - Watched::QUIET..=SystemTime::now()).contains(&changed)
 }

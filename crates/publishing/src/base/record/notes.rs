@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use countdown_content::Places;
 use countdown_model::{Scope, SharePath};
 
 use super::{RECORD_FOLDER, Record};
@@ -18,7 +19,8 @@ use crate::base::store::{Edits, Store};
 pub(crate) struct Notes<'a> {
     record: &'a Record,
     only: &'a Scope,
-    by_folder: HashMap<String, Edits>,
+    places: Places,
+    by_folder: HashMap<SharePath, Edits>,
 }
 
 impl Record {
@@ -37,7 +39,7 @@ impl Record {
         if !self.is_beside_anothers() {
             return Ok(());
         }
-        let mut rest = Vec::from_iter(published);
+        let (mut rest, places) = (Vec::from_iter(published), Places::of(&self.folder));
         for depth in 0.. {
             let mut by_folder = BTreeMap::<_, Vec<_>>::new();
             for (path, row) in rest.drain(..) {
@@ -49,7 +51,7 @@ impl Record {
                 break;
             }
             for (folder, rows) in by_folder {
-                match self.write_notes(folder, &rows) {
+                match self.write_notes(&places.find(&folder), &rows) {
                     Err(error) if error.kind() == ErrorKind::PermissionDenied => rest.extend(rows),
                     Err(error) if error.kind() == ErrorKind::NotFound => {}
                     written => written?,
@@ -61,25 +63,23 @@ impl Record {
 
     /// Those of the paths in `only`.
     pub(crate) fn notes<'a>(&'a self, only: &'a Scope) -> Notes<'a> {
-        Notes { record: self, only, by_folder: HashMap::new() }
+        Notes { record: self, only, places: Places::of(&self.folder), by_folder: HashMap::new() }
     }
 
-    fn write_notes(&self, folder: &str, rows: &[(&SharePath, &Recorded)]) -> io::Result<()> {
-        let place = self.folder.join(folder);
+    fn write_notes(&self, place: &Path, rows: &[(&SharePath, &Recorded)]) -> io::Result<()> {
         if !place.symlink_metadata()?.is_dir() {
             return Ok(());
         }
         // Notes that are damaged, or another group's, are begun anew.
-        let keeps =
-            Store::peek(&self.notes_in(folder)).is_ok_and(|it| it.group == Some(self.group));
-        let dir = RecordDir::make(&place, &[RECORD_FOLDER, &self.name_of_notes()])?;
+        let keeps = Store::peek(&self.notes_in(place)).is_ok_and(|it| it.group == Some(self.group));
+        let dir = RecordDir::make(place, &[RECORD_FOLDER, &self.name_of_notes()])?;
         let mut store = Store::to_write(dir, keeps)?;
         store.head.group = Some(self.group);
         store.commit(&rows.iter().map(|&(path, row)| (path.clone(), *row)).collect())
     }
 
-    fn notes_in(&self, folder: &str) -> PathBuf {
-        self.folder.join(folder).join(RECORD_FOLDER).join(self.name_of_notes())
+    fn notes_in(&self, place: &Path) -> PathBuf {
+        place.join(RECORD_FOLDER).join(self.name_of_notes())
     }
 
     /// No share has such a name.
@@ -91,22 +91,22 @@ impl Record {
 impl Notes<'_> {
     /// The latest note of `path`. Notes that cannot be read count as none, which deletes nothing.
     pub fn of(&mut self, path: &SharePath) -> Option<Recorded> {
-        let Self { record, only, by_folder } = self;
-        let read = |folder: &str| {
-            let store = Store::to_read(&record.notes_in(folder)).ok()??;
+        let Self { record, only, places, by_folder } = self;
+        let read = |folder: &SharePath| {
+            let store = Store::to_read(&record.notes_in(&places.find(folder))).ok()??;
             store.rows(only).ok().filter(|_| store.head.group == Some(record.group))
         };
         let notes = folders_above(path).filter_map(|folder| {
-            if !by_folder.contains_key(folder) {
-                by_folder.insert(folder.into(), read(folder).into_iter().flatten().collect());
-            }
-            by_folder[folder].get(path).copied()
+            let rows = by_folder
+                .entry(folder)
+                .or_insert_with_key(|it| read(it).into_iter().flatten().collect());
+            rows.get(path).copied()
         });
         notes.max_by_key(|it| it.seen_in)
     }
 }
 
 /// The top comes first.
-fn folders_above(path: &SharePath) -> impl Iterator<Item = &str> {
-    path.lineage().filter(move |it| *it != path.as_str())
+fn folders_above(path: &SharePath) -> impl Iterator<Item = SharePath> {
+    Vec::from_iter(std::iter::successors(path.parent(), SharePath::parent)).into_iter().rev()
 }

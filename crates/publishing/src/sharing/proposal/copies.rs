@@ -33,8 +33,7 @@ pub(super) fn left_over(
         let place = Path::new(OsStr::from_bytes(&head.place));
         let moved_at = record.copied_at().filter(|_| !place.exists());
         let is_put_back = |path: &SharePath| {
-            let date =
-                run.folder.join(path.as_str()).symlink_metadata().and_then(|it| it.modified());
+            let date = run.places.status(path).and_then(|it| it.modified());
             moved_at.is_some() && date.ok() >= moved_at
         };
         let searched = record.any(|path, row| {

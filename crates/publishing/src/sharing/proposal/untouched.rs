@@ -91,7 +91,7 @@ impl Comparison<'_> {
             let is_as_it_was = copy.status(path).is_ok_and(|it| {
                 it.is_stamped(copy.spot.stamp)
                     || (Some(it.modified) == date
-                        && is_no_later_copy(&run.folder, path.as_str(), recorded_at)
+                        && is_no_later_copy(&run.folder, copy.on_disk(path), recorded_at)
                             .unwrap_or(!self.is_a_jobs()))
             });
             is_as_it_was || date.is_some_and(|date| dated.contains(&(content, date.0)))
