@@ -18,6 +18,10 @@ Nothing shows that more is to come.
 
 None is possible: until the writer returns, all is just as if the half were the whole file. A longer rest only moves the limit. The next `share` publishes the rest, and a writer that renames its finished file is safe.
 
+## A third reading
+
+It was proposed that a file which a watch has seen reopened and extended should rest for `--settle`. That was not built. The first close shows no sign, so the first part is still published. The rest would then delay the whole file, and readers would get the half for a minute longer.
+
 ## Test
 
 `scripts/known-bugs/writes/reopened-file-published-half.py` is expected to fail.

@@ -37,6 +37,10 @@ A scratch folder can no longer become a main one unasked, unless it has one of t
 
 Agreed. Asking only where the files are mirrored, or only under `--path`, still asks a sole owner about each deletion of a shot's frames.
 
+## A third reading
+
+It was proposed to go by the command: any `--path` run that loses mirrored files needs `--delete`. That was not built. `rm sh010/bad.exr; share --path sh010` is a sole owner's documented way to withdraw a file, and it would then leave the file readable. [A watch now judges one `rm -r` as a whole](restarted-watch-empties-the-share.md), which narrows its case.
+
 ## Test
 
 `in_a_jobs_folder_that_adds_none` in `tests/cli/slips_and_twins.rs` has the mended case. `scripts/known-bugs/writes/scratch-folder-passes-for-a-trim.py` now shares its folder whole first, and is expected to fail.

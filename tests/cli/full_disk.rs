@@ -335,7 +335,7 @@ impl<'a> Disk<'a> {
         assert!(mount.status().unwrap().success());
     }
 
-    fn enter(&self) -> Command {
+    pub fn enter(&self) -> Command {
         let mut command = self.sandbox.command("nsenter");
         let holder = self.holder.pid().to_string();
         command.args(["--target", &holder, "--user", "--mount", "--wd", "--preserve-credentials"]);

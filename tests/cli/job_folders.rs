@@ -256,6 +256,20 @@ fn a_jobs_watch_deletes_if_it_is_told_to() {
 }
 
 #[test]
+fn a_watch_that_starts_in_an_emptied_folder_needs_more_than_its_standing_delete() {
+    let cluster = Cluster::new();
+    cluster.share(&[("sh/1", 1), ("sh/2", 2), ("sh/3", 3)]);
+    shell(&cluster, "rm reel/sh/1 reel/sh/2");
+    let mut watch = crate::common::Process::spawn(
+        &mut cluster.admin().command(&share("reel --watch --delete")),
+    );
+    assert_eq!(eventually("it is refused", || watch.exit_code()), 2);
+    assert_eq!(names(&cluster, "sh"), "1 2 3");
+    cluster.admin().ok(&share("reel --delete"));
+    assert_eq!(names(&cluster, "sh"), "3");
+}
+
+#[test]
 fn a_job_may_rename_what_it_has_fetched() {
     let cluster = with_a_scratch_folder();
     let admin = cluster.admin();

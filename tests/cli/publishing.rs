@@ -1,5 +1,6 @@
 //! What `share` will and will not make the newest version.
 
+mod accents;
 mod held_files;
 mod locked_records;
 mod ordinary_work;

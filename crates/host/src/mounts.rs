@@ -1,8 +1,14 @@
 //! The disks that are mounted in a folder.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const TABLE: &str = "/proc/self/mountinfo";
 
 /// One line of the mount table.
 #[derive(Debug, PartialEq, Eq)]
@@ -23,6 +29,28 @@ pub fn is_bound_onto_itself(id: u64) -> bool {
     has_no_disk(&rows_of(&table()), id)
 }
 
+/// Tells when anything is mounted or unmounted.
+pub struct Changes(Option<AsyncFd<File>>);
+
+impl Changes {
+    #[expect(unsafe_code, reason = "tokio cannot know that a `File` keeps its descriptor")]
+    pub fn from_now() -> Self {
+        // SAFETY: it owns the file, whose descriptor stays open and the same.
+        let register = |it| unsafe { AsyncFd::register_with_interest(it, Interest::PRIORITY) }.ok();
+        Self(File::open(TABLE).ok().and_then(register))
+    }
+
+    /// Never returns without `/proc`.
+    pub async fn next(&self) {
+        if let Some(table) = &self.0
+            && let Ok(mut change) = table.ready(Interest::PRIORITY).await
+        {
+            return change.clear_ready();
+        }
+        std::future::pending().await
+    }
+}
+
 fn has_no_disk(rows: &[Row], id: u64) -> bool {
     let id = id.to_string();
     rows.iter().find(|row| row.id == id.as_bytes()).is_some_and(|top| {
@@ -31,7 +59,7 @@ fn has_no_disk(rows: &[Row], id: u64) -> bool {
 }
 
 fn table() -> Vec<u8> {
-    std::fs::read("/proc/self/mountinfo").unwrap_or_default()
+    std::fs::read(TABLE).unwrap_or_default()
 }
 
 fn rows_of(table: &[u8]) -> Vec<Row<'_>> {

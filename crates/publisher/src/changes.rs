@@ -25,7 +25,29 @@ pub(super) async fn replaced(
     may_revert: bool,
     delivered: Option<&Batch>,
 ) -> anyhow::Result<Vec<u64>> {
-    let found = withdrawals.replacements(&proposal.merge).await?;
+    let own = proposal
+        .merge
+        .changes
+        .iter()
+        .filter(|it| delivered.is_some_and(|batch| batch.needs_own(&it.path)));
+    let (mut found, put_back) = tokio::try_join!(
+        withdrawals.replacements(&proposal.merge),
+        withdrawals.replacing_what_came_back(own.collect())
+    )?;
+    if !put_back.is_empty() {
+        let why = format!(
+            "someone has put {} back, so it is no longer its writer's own",
+            named(&put_back)
+        );
+        bail!(Undeliverable {
+            refusal: Refusal::BadInput(why),
+            blamed: put_back,
+            is_outdated: false
+        });
+    }
+    if delivered.is_none() && !may_revert {
+        withdrawals.disown_deliveries(&mut found).await?;
+    }
     let mut undone = proposal.merge.undoing(&found);
     if let Some(batch) = delivered {
         // What the receiver's folder has seen says nothing of a writer's copy.
@@ -160,6 +182,16 @@ pub(super) struct Undeliverable {
     pub is_outdated: bool,
 }
 
+impl Undeliverable {
+    pub fn differing(blamed: Vec<SharePath>) -> Self {
+        let refusal = Refusal::BadInput(format!(
+            "the folder and the share differ at {}; share the folder's change first, or fetch the share's",
+            named(&blamed)
+        ));
+        Self { refusal, blamed, is_outdated: false }
+    }
+}
+
 impl std::fmt::Display for Undeliverable {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.refusal.fmt(f)
@@ -187,9 +219,5 @@ pub(super) fn require_whole_delivery(
     if blamed.is_empty() {
         return Ok(());
     }
-    let refusal = Refusal::BadInput(format!(
-        "the folder and the share differ at {}; share the folder's change first, or fetch the share's",
-        named(&blamed)
-    ));
-    bail!(Undeliverable { refusal, blamed, is_outdated: false })
+    bail!(Undeliverable::differing(blamed))
 }

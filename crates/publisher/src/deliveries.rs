@@ -181,6 +181,15 @@ impl Publisher for InTurn {
         .await?
     }
 
+    async fn note_disks(&self) -> Result<(), Refusal> {
+        let (Deliveries { client, library, .. }, name, folder) =
+            (self.owner.clone(), self.share.clone(), self.folder.clone());
+        on_a_thread(async move || {
+            Ok(Sharing::new(&library).note_disks(&name, &folder, client.group().roster().group)?)
+        })
+        .await
+    }
+
     async fn note_left(&self, left: Vec<(SharePath, Had)>) -> Result<(), Refusal> {
         let (Deliveries { client, library, .. }, name, folder) =
             (self.owner.clone(), self.share.clone(), self.folder.clone());

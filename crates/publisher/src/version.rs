@@ -82,7 +82,8 @@ impl Share {
             has_new_excludes: start.has_new_rules(),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink && is_first,
-            may_lose_half: self.delete && is_first,
+            // A watch's `--delete` stands in its service's command, and answers nothing about an emptied folder.
+            may_lose_half: self.delete && !self.watch,
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
             overlay: round.delivered.as_ref().map(|it| it.overlay.clone()),
@@ -111,12 +112,7 @@ impl Share {
             }
         }
         if let (Err(LibraryError::Conflicts(paths)), Some(_)) = (&shared, &round.delivered) {
-            let refusal = changes::undoing(paths.clone(), &self.name);
-            bail!(changes::Undeliverable {
-                is_outdated: false,
-                refusal,
-                blamed: super::wording::deepest(paths.clone())
-            });
+            bail!(changes::Undeliverable::differing(super::wording::deepest(paths.clone())));
         }
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
         self.review_omissions(&shared, start, round, context.out).map(|()| shared)

@@ -20,6 +20,7 @@ use countdown_model::words::shown;
 use countdown_model::{GroupId, Name, Refusal, SharePath};
 use countdown_publishing::{Change, FoldersRules, Merge, Proposal, Sharing};
 use countdown_wire::Home;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::block_in_place;
 
 use super::replaced::ReplacedList;
@@ -32,6 +33,7 @@ use super::wording::named;
 const NEW_EXCLUDES: u64 = 0;
 /// A file with the number of rows that the list had when this home last made the share anew.
 const MADE_MARK: &str = "made";
+const QUESTIONS_AT_ONCE: usize = 32;
 
 /// Use it only during a publication's turn.
 pub(super) struct Withdrawals<'a> {
@@ -114,6 +116,30 @@ impl<'a> Withdrawals<'a> {
             found.extend(listed.into_values());
         }
         Ok(found)
+    }
+
+    /// A delivery is its writer's work, also in the folder of the receiver that published it.
+    pub async fn disown_deliveries(&self, found: &mut [Replacement]) -> Result<()> {
+        let own = HashSet::<_>::from_iter(found.iter().filter(|it| it.is_own).map(|it| it.number));
+        let ask = async |number| {
+            let authors = self.client.authors(self.share.clone(), number).await;
+            authors.map(|it| (number, it.is_empty()))
+        };
+        let answers = stream::iter(own).map(ask).buffer_unordered(QUESTIONS_AT_ONCE);
+        let is_owners: HashMap<_, _> = answers.try_collect().await?;
+        found.iter_mut().for_each(|it| it.is_own = it.is_own && is_owners[&it.number]);
+        Ok(())
+    }
+
+    /// The `changes` whose earlier files have left the share and come back since the folder got them.
+    pub async fn replacing_what_came_back(&self, changes: Vec<&Change>) -> Result<Vec<SharePath>> {
+        let by_trace = changes.into_iter().filter_map(|it| Some((it.trace_of_replaced()?, it)));
+        let by_trace = HashMap::<_, _>::from_iter(by_trace);
+        let traces = Vec::from_iter(by_trace.keys().copied());
+        let found = self.client.replacements(self.share, &traces).await?;
+        let came_back =
+            |it: &Replacement| by_trace.get(&it.trace).filter(|change| change.predates(it.number));
+        Ok(found.iter().filter_map(came_back).map(|it| it.path.clone()).collect())
     }
 
     /// The files that this device has replaced and `merge` would bring back, if the group may have dropped their

@@ -80,12 +80,11 @@ impl Sharing<'_> {
         let disks = Disks::load(&self.library.layout().share_dir(name), &folder, Some(group))?;
         let Some(record) = &disks.record else { return Ok(()) };
         let note = || {
-            let new = record.new_disks(&disks.known)?;
+            let all = record.with_present_disks(disks.inner())?;
             // A record from before a restore is left for the next `share` to judge.
-            if new.is_empty() || record.head()?.group != Some(group) {
+            if all == disks.inner() || record.head()?.group != Some(group) {
                 return Ok(());
             }
-            let all = [disks.inner(), new].concat();
             record.change(Others::Kept, &Edits::new(), |head| head.disks = Some(all.clone()))
         };
         note().map_err(LibraryError::store(&record.dir()))

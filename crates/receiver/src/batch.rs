@@ -38,6 +38,8 @@ pub(crate) struct Terms {
     /// The path has a folder afterwards, or may keep one that the share has others' files in.
     pub may_be_folder: bool,
     pub reverting: Reverting,
+    /// The writer may replace the file only because it wrote it.
+    pub needs_own: bool,
 }
 
 /// Whether a change may bring back what some version has replaced or deleted.
@@ -52,6 +54,11 @@ pub enum Reverting {
 impl Batch {
     pub fn reverting(&self, path: &SharePath) -> Reverting {
         self.wanted.get(path).map_or(Reverting::AsForOwner, |it| it.reverting)
+    }
+
+    /// Whether the file at `path` may be replaced only if nobody has put it back since its writer delivered it.
+    pub fn needs_own(&self, path: &SharePath) -> bool {
+        self.wanted.get(path).is_some_and(|it| it.needs_own)
     }
 
     pub fn writes(&self, path: &SharePath) -> bool {

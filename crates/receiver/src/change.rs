@@ -12,8 +12,8 @@ use countdown_host::durable;
 use countdown_model::delivery::{Action, Base, Content, Replace, Spelled};
 use countdown_model::limits::PATH_BYTES;
 use countdown_model::writing::Rights;
-use countdown_model::{Refusal, SharePath};
-use countdown_peer::Permit;
+use countdown_model::{CapId, Refusal, SharePath};
+use countdown_peer::{Permit, Writer};
 use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 
 use crate::fitness::{keeps_modes, takes_name};
@@ -50,6 +50,8 @@ pub struct Change {
 pub struct Judged {
     pub spot: Spot,
     pub claim: Claim,
+    /// Whose own the file becomes. An edit from a copy is its member's, so that no teammate replaces it unseen.
+    pub author: CapId,
     pub found: Found,
     pub verdict: Verdict,
     /// What the share has, if the verdict goes by that. The folder must then prove to be merely behind.
@@ -178,6 +180,31 @@ impl Change {
         Err(Refusal::BadInput(why).into())
     }
 
+    /// A writer commits at one receiver after another, once each has called every change ready. So a receiver
+    /// of a part must see a conflict before that, also one that only the share shows.
+    pub async fn require_base_in_share(mut self) -> Result<Self, Stop> {
+        if !(self.sender.has_other_parts && self.is_from_a_copy()) {
+            return Ok(self);
+        }
+        self.shared = None;
+        loop {
+            self.clear_up().await?;
+            let look = |this: &mut Self| {
+                let judged = this.judge()?;
+                let conflict = (judged.verdict == Verdict::Conflict).then(|| this.refusal(&judged));
+                Ok(Ok((conflict, this.is_in_doubt(&judged))))
+            };
+            match self.on_disk(look).await? {
+                (None, _) => return Ok(self),
+                (Some(_), true) => {}
+                (Some(conflict), false) => {
+                    self.sender.pay_for_an_answer().await?;
+                    return Err(conflict);
+                }
+            }
+        }
+    }
+
     pub fn judge(&mut self) -> io::Result<Judged> {
         self.judge_at(Spot::find(&self.sender.store.layout, &self.path)?)
     }
@@ -185,8 +212,9 @@ impl Change {
     /// Whether the path has a file that is the writer's own by its size and time, or that it may overwrite.
     pub fn seems_replaceable(&self) -> io::Result<bool> {
         let spot = Spot::find(&self.sender.store.layout, &self.path)?;
-        let is_own =
-            || self.find_own(&spot).zip(spot.seen()).is_some_and(|(own, it)| own.size == it.size);
+        let is_own = || {
+            self.find_own(&spot).zip(spot.seen()).is_some_and(|((_, own), it)| own.size == it.size)
+        };
         Ok(matches!(spot.found(|_| false, &mut None)?, Found::File(_))
             && (self.sender.writer.rights == Rights::Overwrite || is_own()))
     }
@@ -244,7 +272,7 @@ impl Change {
         let (sender, path) = (self.sender.clone(), self.path.path().clone());
         let (store, cap) = (&sender.store, sender.writer.cap);
         require_disks(&*sender.owner, store, [(path.clone(), self.action)])?;
-        let written = store.log.notes().written_by(sender.author, &path);
+        let written = self.written_here();
         let without_bytes = |this: &Self, judged: Judged, permit| {
             let is_early = judged.verdict == Verdict::Conflict && this.is_overtaken(written)?;
             Ok(if is_early { Err(Stop::Busy) } else { this.without_bytes(&judged, permit) })
@@ -284,13 +312,15 @@ impl Change {
 
     /// Whether an earlier delivery of the author's has named a file here, which the log did not have as its own
     /// when it said `written`. A change's first look is outside the folder's turn.
-    fn is_overtaken(&self, written: Option<Written>) -> io::Result<bool> {
-        let (Sender { store, author, .. }, path) = (&*self.sender, self.path.path());
+    fn is_overtaken(&self, written: [Option<Written>; 2]) -> io::Result<bool> {
+        let (store, path, authors) = (&self.sender.store, self.path.path(), self.sender.authors());
         let notes = store.log.notes();
-        if notes.written_by(*author, path) != written {
+        if authors.map(|it| notes.written_by(it, path)) != written {
             return Ok(true);
         }
-        let steps = notes.steps().filter(|it| it.author == Some(*author) && it.path.path() == path);
+        let steps = notes
+            .steps()
+            .filter(|it| authors.map(Some).contains(&it.author) && it.path.path() == path);
         let Some(content) = steps.filter_map(|it| it.action.content()).last() else {
             return Ok(false);
         };
@@ -351,8 +381,12 @@ impl Change {
 
     fn judge_at(&mut self, spot: Spot) -> io::Result<Judged> {
         let Self { action, replace, .. } = *self;
-        let (rights, own) = (self.sender.writer.rights, self.find_own(&spot));
-        let (mut claim, shared) = (Claim { action, replace, rights, own }, self.shared.flatten());
+        let (Writer { rights, cap, .. }, (by, own)) =
+            (&*self.sender.writer, self.find_own(&spot).unzip());
+        let is_an_edit = *rights == Rights::Overwrite && self.is_from_a_copy();
+        let author = if is_an_edit { *cap } else { by.unwrap_or(self.sender.author) };
+        let (mut claim, shared) =
+            (Claim { action, replace, rights: *rights, own }, self.shared.flatten());
         let found = match spot.is_ignore_file(&self.sender.store.area.top)
             || self.is_a_path_on_disk(&spot)
         {
@@ -370,19 +404,33 @@ impl Change {
         let behind = shared.and_then(|it| Some((claim.verdict_behind(found, it)?, it)));
         let (verdict, shared) =
             behind.map_or((claim.verdict(found), None), |it| (it.0, Some(it.1)));
-        Ok(Judged { verdict, spot, claim, found, shared })
+        Ok(Judged { verdict, spot, claim, author, found, shared })
     }
 
-    /// What the author last wrote at the path, unless someone else has written there since.
-    fn find_own(&self, spot: &Spot) -> Option<Content> {
+    fn is_from_a_copy(&self) -> bool {
+        self.replace.is_exact() || self.replace == Replace::NewToCopy
+    }
+
+    /// What each of the [authors](Sender::authors) last wrote at the path.
+    fn written_here(&self) -> [Option<Written>; 2] {
+        let notes = self.sender.store.log.notes();
+        self.sender.authors().map(|it| notes.written_by(it, self.path.path()))
+    }
+
+    /// What an author last wrote at the path, unless someone else has written there since.
+    fn find_own(&self, spot: &Spot) -> Option<(CapId, Content)> {
         let (Sender { store, author, .. }, path) = (&*self.sender, self.path.path());
-        let here = store.log.notes().written_by(*author, path);
-        let here = here.filter(|it| !disowned::has(&store.area, *author, path, it));
-        let mut written = here.iter().chain(self.written_elsewhere.iter().flatten());
+        // If the folder has let the file go and the share has it, someone has put it back.
+        let has_left = self.shared.flatten().is_some() && spot.seen().is_none();
+        let here = self.sender.authors().into_iter().zip(self.written_here());
+        let here = here.filter_map(|(by, it)| Some((by, it?)));
+        let here = here.filter(|(by, it)| !has_left && !disowned::has(&store.area, *by, path, it));
+        let elsewhere = self.written_elsewhere.iter().flatten().map(|it| (*author, *it));
         // With another time, someone else has written the file since, even if with the same bytes.
-        let own = written
-            .find(|it| it.modified.zip(spot.modified()).is_none_or(|(then, now)| then == now));
-        own.map(|it| it.content)
+        let own = here
+            .chain(elsewhere)
+            .find(|(_, it)| it.modified.zip(spot.modified()).is_none_or(|(then, now)| then == now));
+        own.map(|(by, it)| (by, it.content))
     }
 
     /// Whether it would make the folder's own absolute path again inside the folder, as in `/srv/show/srv/show`.

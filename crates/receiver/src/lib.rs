@@ -31,6 +31,7 @@ mod layout;
 mod leftovers;
 mod locks;
 mod log;
+mod new_disks;
 mod notes;
 mod old_areas;
 mod old_notes;
@@ -122,8 +123,13 @@ impl Receiver {
         receiver
     }
 
-    /// Settles what an earlier run has left, and deletes what revoked writers have staged.
+    /// Does what no delivery sets off.
     pub async fn run(self: &Arc<Self>) -> Infallible {
+        tokio::join!(self.tidy_up(), self.note_new_disks()).0
+    }
+
+    /// Settles what an earlier run has left, and deletes what revoked writers have staged.
+    async fn tidy_up(self: &Arc<Self>) -> Infallible {
         for round in 0.. {
             for area in self.areas().await.unwrap_or_default().into_values() {
                 self.sweep(area, round).await;
@@ -219,6 +225,7 @@ impl Receiver {
             author,
             client: self.client.clone(),
             edits: cap.other_half.is_some(),
+            has_other_parts: !scope.covers(&SharePath::root()),
             arrival,
             other_receivers,
             catching_up: inbox.catching_up.clone(),

@@ -92,10 +92,13 @@ pub trait Publisher: Send + Sync {
     /// be published as they are. The folder's record stays as it was, so the folder is merely behind.
     async fn publish(&self, batch: Arc<Batch>) -> Result<Confirm, Unpublished>;
 
+    /// Records the disks that are mounted in the folder now.
+    async fn note_disks(&self) -> Result<(), Refusal>;
+
     /// Records that the folder no longer has these of [`Lag::left`].
     async fn note_left(&self, left: Vec<(SharePath, Had)>) -> Result<(), Refusal>;
 
-    /// Records that the folder has these paths as the newest version has them.
+    /// Records that the folder has these paths as a delivery published them.
     async fn record(&self, placed: Vec<(SharePath, Action)>) -> Result<(), Refusal>;
 }
 

@@ -17,8 +17,8 @@ use crate::renames::{rename_if_free, replace};
 use crate::spot::{Spot, names_in};
 use crate::store::Store;
 
-/// False if the owner has put something else at the path since it was judged. That stays, as an ordinary
-/// conflict, and the share is served from the staged file.
+/// False if the owner has put something else at the path since it was judged, or is writing there. That stays,
+/// as an ordinary conflict, and the share is served from the staged file.
 pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
     let placed = || match step.action {
         _ if step.removes_folder && !remove_folder(&Spot::find(&store.layout, &step.path)?)? => {
@@ -31,23 +31,27 @@ pub fn place(store: &Store, step: &Step) -> io::Result<bool> {
         Action::Write(_) => place_file(store, step),
         Action::MakeFolder => {
             let mut spot = Spot::reach(&store.layout, &step.path)?;
-            if let Some((_, kept)) = step.replaces.as_ref().filter(|it| Some(it.0) == spot.seen()) {
+            if let Some(kept) = name_to_keep(step, &spot) {
                 rename_if_free(spot.at(), spot.beside(kept))?;
             }
             spot.make_folder().map(|()| spot.is_a_folder())
         }
         Action::Delete => {
             let spot = Spot::find(&store.layout, &step.path)?;
-            match &step.replaces {
-                Some((seen, kept)) if spot.seen() == Some(*seen) => {
-                    rename_if_free(spot.at(), spot.beside(kept)).map(|()| true)
-                }
-                _ => Ok(spot.seen().is_none()),
+            match name_to_keep(step, &spot) {
+                Some(kept) => rename_if_free(spot.at(), spot.beside(kept)).map(|()| true),
+                None => Ok(spot.seen().is_none()),
             }
         }
     };
     let (path, share) = (&step.path, &store.area.share);
     placed().map_err(|it| io::Error::new(it.kind(), format!("`{path}` of `{share}`: {it}")))
+}
+
+/// The hidden name for the file at `spot`, if `step` may take that away.
+fn name_to_keep<'a>(step: &'a Step, spot: &Spot) -> Option<&'a str> {
+    let (seen, kept) = step.replaces.as_ref()?;
+    (spot.seen() == Some(*seen) && !spot.has_a_writer()).then_some(kept)
 }
 
 /// False if the owner has put something in it. Its hidden files move up, where a prune or a settling finds them.
@@ -74,7 +78,7 @@ fn place_file(store: &Store, step: &Step) -> io::Result<bool> {
         step.staged.as_ref().zip(step.action.content()).ok_or(ErrorKind::InvalidData)?;
     let (staged, spot) =
         (Spot::of_hidden(&store.layout, hidden)?, Spot::reach(&store.layout, &step.path)?);
-    let kept = step.replaces.as_ref().filter(|it| Some(it.0) == spot.seen()).map(|it| &it.1);
+    let kept = name_to_keep(step, &spot);
     if !spot.is_last {
         return Ok(false);
     } else if spot.seen().is_some() && kept.is_none() {

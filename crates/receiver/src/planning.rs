@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use countdown_model::delivery::{Action, CHANGES, Content, Replace, Spelled, is_a_hidden_name};
 use countdown_model::writing::DELIVERIES_PER_VERSION;
-use countdown_model::{Refusal, SharePath, writing};
+use countdown_model::{Hash, Refusal, SharePath, writing};
 use countdown_publishing::{Overlaid, Overlay};
 
 use crate::batch::{Batch, Reverting, Terms};
@@ -46,6 +46,8 @@ struct Wanted {
     source: Overlaid,
     /// What the folder has, if the share has something later.
     behind: Option<Option<Content>>,
+    /// The folder's file, if that goes and may never have been published. With its hash, if that is known.
+    in_doubt: Option<Option<Hash>>,
     /// Whether the change above or below it says all that the overlay needs.
     is_implied: bool,
 }
@@ -249,6 +251,11 @@ impl Plan {
             || new_folders(change, judged).any(|it| !store.has_paid_for(cap, it))
         {
             return Ok(Err(Stop::Busy));
+        } else if *verdict == Verdict::Replace && spot.has_a_writer() {
+            let why = format!(
+                "a program is writing `{path}` in the receiver's folder; try again once it has closed that"
+            );
+            return Ok(Err(Refusal::BadInput(why).into()));
         }
         let mut staged = None;
         if let Some(hidden) = &change.staged {
@@ -289,7 +296,7 @@ impl Plan {
             let removes_folder = judged.found == Found::Folder;
             let step = Step {
                 cap,
-                author: Some(sender.author),
+                author: Some(judged.author),
                 path: path.clone(),
                 action,
                 staged: change.staged.clone(),
@@ -315,10 +322,15 @@ impl Plan {
         let may_be_folder = claim.replace == Replace::WasFolder
             || (action == Action::MakeFolder && claim.replace.is_exact());
         let replaceable = judged.shared.map_or(claim.replaceable(judged.found), Replaceable::just);
-        let terms = Terms { action, replaceable, must_be_there, may_be_folder, reverting };
+        let needs_own = judged.shared.is_none() && claim.needs_own(judged.found);
+        let terms =
+            Terms { action, replaceable, must_be_there, may_be_folder, reverting, needs_own };
         let behind =
             judged.shared.map(|_| if let Found::File(it) = judged.found { it } else { None });
-        self.wanted.push(Wanted { path, terms, source, behind, is_implied: false });
+        let goes = *verdict == Verdict::Replace && matches!(judged.found, Found::File(_));
+        let in_doubt = (goes && behind.is_none() && !claim.vouches_for(judged.found))
+            .then(|| judged.found.hash());
+        self.wanted.push(Wanted { path, terms, source, behind, in_doubt, is_implied: false });
         Ok(Ok(()))
     }
 }
@@ -345,8 +357,9 @@ pub fn batch_of(store: &Arc<Store>, group: &[Planned]) -> Option<Batch> {
     let overlaid =
         wanted.clone().filter(|it| !it.is_implied).map(|it| (it.path.clone(), it.source.clone()));
     let behind = wanted.clone().filter_map(|it| Some((it.path.path().clone(), it.behind?)));
+    let replaced = wanted.clone().filter_map(|it| Some((it.path.clone(), it.in_doubt?)));
     Some(Batch {
-        overlay: Overlay::new(overlaid)?.behind_at(behind).into(),
+        overlay: Overlay::new(overlaid)?.behind_at(behind).replacing(replaced).into(),
         deliveries: group.iter().zip(&places).map(for_the_group).collect(),
         wanted: wanted.map(|it| (it.path.path().clone(), it.terms)).collect(),
         store: store.clone(),

@@ -299,10 +299,11 @@ impl Publishing {
         if remaining == intent.steps {
             return outcome;
         }
-        let in_step = placed.iter().filter(|it| settling::is_in(&shared, &self.store, &intent, it));
-        let in_step = Vec::from_iter(in_step.map(|it| (it.path.path().clone(), it.action)));
-        if !in_step.is_empty() {
-            publisher.record(in_step).await?;
+        // Also those that a later version has replaced. Unrecorded, they would pass for the owner's changes.
+        if !placed.is_empty() && settling::is_of_its_share(&shared, &self.store, &intent) {
+            publisher
+                .record(placed.iter().map(|it| (it.path.path().clone(), it.action)).collect())
+                .await?;
         }
         let store = self.store.clone();
         store
@@ -394,8 +395,8 @@ fn answer(group: Vec<Planned>, answer: Result<(), Refusal>) {
 
 fn cannot_take(path: &SharePath) -> Refusal {
     Refusal::BadInput(format!(
-        "the share cannot take `{path}`, as when it has a file there that the receiver's folder lacks; use \
-         another name, or ask its owner to see the log"
+        "the share cannot take `{path}`, as when someone else has changed it, or the receiver's folder has \
+         unshared work there; use another name, or ask its owner to see the log"
     ))
 }
 

@@ -98,6 +98,17 @@ impl Claim {
         }
     }
 
+    /// Whether only its having written `found` lets the writer replace that.
+    pub fn needs_own(&self, found: Found) -> bool {
+        self.verdict(found) == Verdict::Replace
+            && Self { own: None, ..*self }.verdict(found) == Verdict::Conflict
+    }
+
+    /// Whether `found` came from the share or from this writer. Any other file may be the owner's unshared work.
+    pub fn vouches_for(&self, found: Found) -> bool {
+        self.replace.is_exact() || self.own.is_some_and(|own| found.hash() == Some(own.hash))
+    }
+
     /// Whether `found` is the file that the writer's copy had, but for its executable bit.
     pub fn differs_in_mode(&self, found: Found) -> bool {
         matches!((self.replace, found), (Replace::Was(base), Found::File(Some(there)))
@@ -107,10 +118,8 @@ impl Claim {
     /// Whether the file may come from an old copy, so that it must not bring back what a version has replaced.
     /// Whoever sends one file by itself, or states a hash, has chosen it.
     pub fn may_be_outdated(&self, found: Found, is_alone: bool) -> bool {
-        let is_anothers =
-            || Self { replace: Replace::Own, ..*self }.verdict(found) == Verdict::Conflict;
         match self.replace {
-            Replace::Any => !is_alone && is_anothers(),
+            Replace::Any => !is_alone && self.verdict(found) == Verdict::Replace,
             Replace::Own | Replace::If(_) => false,
             _ => true,
         }

@@ -67,11 +67,13 @@ pub struct Sender {
     pub owner: Arc<dyn Owner>,
     pub writer: Arc<Writer>,
     /// Whose own the files become. For a team's member that is the team's capability, so that one node
-    /// can redo the frame of another.
+    /// can redo the frame of another. See [`Judged::author`](crate::change::Judged::author) for the exception.
     pub author: CapId,
     pub client: Client,
     /// Whether its capability is half of an edit capability.
     pub edits: bool,
+    /// Whether other devices may receive other parts of its deliveries.
+    pub has_other_parts: bool,
     pub arrival: Arrival,
     pub other_receivers: OtherReceivers,
     /// See [`Inbox::catching_up`](crate::inbox::Inbox::catching_up).
@@ -81,6 +83,11 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// The capabilities whose files are the writer's own. They differ only for a team's member.
+    pub fn authors(&self) -> [CapId; 2] {
+        [self.writer.cap, self.author]
+    }
+
     /// Whether the writer may read the paths that it writes.
     pub async fn may_read(&self) -> bool {
         let (share, holder) = (self.store.area.share.clone(), self.writer.terms.holder);

@@ -175,7 +175,13 @@ impl Session {
                     let Some(deletion) = change.begin_with(deletion?).await? else {
                         return Ok(FromReceiver::NotMoved { id });
                     };
-                    added.lock().extend([deletion, change].map(|it| (it.path.path().clone(), it)));
+                    let both = tokio::try_join!(
+                        deletion.require_base_in_share(),
+                        change.require_base_in_share()
+                    )?;
+                    added
+                        .lock()
+                        .extend(<[_; 2]>::from(both).map(|it| (it.path.path().clone(), it)));
                     Ok(FromReceiver::Done { id })
                 });
             }
@@ -230,7 +236,7 @@ impl Session {
                     self.replies.send(more).await.ok();
                     self.go_on(ticket, change, staged).await;
                 }
-                begun => ticket.add(begun.map(|_| change)).await,
+                begun => ticket.add_later(async { begun.map(|_| change) }),
             },
             Ok(mut change) => {
                 let turn = self.turn_to_land().await;
@@ -449,14 +455,13 @@ impl Ticket {
         tokio::spawn(async move { self.answer(work.await).await });
     }
 
-    async fn add(self, change: Result<Change, Stop>) {
-        let added = change.map(|it| _ = self.added.lock().insert(it.path.path().clone(), it));
-        let id = self.id;
-        self.answer(added.map(|()| FromReceiver::Done { id })).await;
-    }
-
     fn add_later(self, work: impl Future<Output = Result<Change, Stop>> + Send + 'static) {
-        tokio::spawn(async move { self.add(work.await).await });
+        let (id, added) = (self.id, self.added.clone());
+        self.answer_later(async move {
+            let change = work.await?.require_base_in_share().await?;
+            added.lock().insert(change.path.path().clone(), change);
+            Ok(FromReceiver::Done { id })
+        });
     }
 }
 

@@ -88,11 +88,14 @@ pub fn lost(store: &Store, intent: &Intent) -> Vec<SharePath> {
         .collect()
 }
 
-/// Whether the `shared` version is as `step` leaves it. One of another group, or of none, shows nothing.
-pub fn is_in(shared: &Hashes, store: &Store, intent: &Intent, step: &Step) -> bool {
-    intent.group == store.group
-        && shared.contains_key(&SharePath::root())
-        && step.has_led_to(shared.get(step.path.path()).copied())
+/// A version of another group, or of none, shows nothing of an intent.
+pub fn is_of_its_share(shared: &Hashes, store: &Store, intent: &Intent) -> bool {
+    intent.group == store.group && shared.contains_key(&SharePath::root())
+}
+
+/// Whether the `shared` version is as `step` leaves it.
+fn is_in(shared: &Hashes, store: &Store, intent: &Intent, step: &Step) -> bool {
+    is_of_its_share(shared, store, intent) && step.has_led_to(shared.get(step.path.path()).copied())
 }
 
 /// It searches the whole folder, once, only if some file is under neither of its names.

@@ -7,6 +7,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use countdown_host::writers::is_open_for_writing;
 use countdown_model::delivery::{Content, Spelled, is_a_hidden_name, link_hash};
 use countdown_model::{Hash, SharePath};
 use countdown_publishing::Excludes;
@@ -132,6 +133,12 @@ impl Spot {
     pub fn is_unchanged_as(&self, name: &str) -> io::Result<bool> {
         let shape = |it: Stat| (it.st_size, it.st_mtime, it.st_mtime_nsec);
         Ok(status_of(&self.folder, name)?.map(shape) == self.status.map(shape))
+    }
+
+    /// Whether a process is known to have this file open for writing. Its save would follow a rename.
+    pub fn has_a_writer(&self) -> bool {
+        self.status.is_some_and(|it| kind(&it) == FileType::RegularFile)
+            && self.open().is_ok_and(|it| is_open_for_writing(&it) == Some(true))
     }
 
     pub fn has_bytes_of(&self, content: Content) -> io::Result<bool> {

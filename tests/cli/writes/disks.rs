@@ -102,6 +102,18 @@ fn an_empty_disk_that_share_or_receive_saw_takes_no_delivery_while_it_is_away() 
 }
 
 #[test]
+fn a_disk_that_gets_its_files_after_it_was_first_seen_is_missed() {
+    let cluster = with_plates(0);
+    cluster.share(&[("renders/a", 9)]);
+    fs::rename(cluster.path("reel/renders/a"), cluster.path("a")).unwrap();
+    let disk = Disk::mount(&cluster, "reel/renders");
+    ok(&disk, "admin", "receive reel");
+    fs::copy(cluster.path("a"), disk.outside.join("a")).unwrap();
+    ok(&disk, "admin", "receive reel");
+    assert!(cluster.admin().refused(2, SHARE).contains("a disk was mounted"));
+}
+
+#[test]
 fn a_delivery_that_a_new_disk_hides_is_not_deleted() {
     let cluster = with_plates(0);
     assert_eq!(put(&cluster, &grant(&cluster, "9"), "frame", "renders/f").code, 0);

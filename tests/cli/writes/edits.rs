@@ -287,7 +287,7 @@ fn a_job_that_fetched_only_its_plates_replaces_an_earlier_render() {
         artists.edit(&format!("job{job}/comp/a.nk"), get);
         artists.delivers(1, &format!("job{job} --replace"));
         assert_eq!(artists.shared()[0], *get);
-        artists.edit("reel/comp/a.nk", "the owner's");
+        artists.edit("reel/comp/a.nk", &format!("the owner's fix {job}"));
         admin.ok("share reel --name reel");
     }
 }

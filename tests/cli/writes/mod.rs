@@ -14,6 +14,7 @@ mod power_cuts;
 mod replacing;
 mod retakes;
 mod turns;
+mod unshared;
 mod users;
 
 use std::collections::BTreeMap;

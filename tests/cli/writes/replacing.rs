@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::AsRawFd;
 
 use rustix::process::Signal;
 
@@ -50,9 +51,10 @@ fn a_disk_with_no_exchange_and_no_links_keeps_a_save_that_a_retake_overtakes() {
     let Some(_exfat) = inject_all(&cluster, &[NO_EXCHANGE, "linkat:error=EPERM"]) else {
         return skip(STRACE);
     };
-    let mut editor = File::options().write(true).open(cluster.path("reel/f")).unwrap();
+    // As a writer on another machine, which the receiver cannot see.
+    let editor = File::open(cluster.path("reel/f")).unwrap();
     assert_eq!(put(&cluster, &cap, "two", "f").code, 0);
-    editor.write_all(b"fix").unwrap();
+    fs::write(format!("/proc/self/fd/{}", editor.as_raw_fd()), b"fix").unwrap();
     let replaced = kept(&cluster.path("reel"), "replaced").into_keys();
     assert_eq!(Vec::from_iter(replaced.flat_map(fs::read)), [b"fix"]);
     assert_eq!(published(&cluster, "f").unwrap(), b"two");

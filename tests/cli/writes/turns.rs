@@ -188,6 +188,7 @@ fn a_get_displaces_nothing_that_the_folder_has_published_since_its_version() {
         admin.ok("mirror add reel --to peer-1");
         admin.ok("share reel --name reel --wait");
         let reads = admin.ok("grant reel --to admin --reads 99 --follow");
+        let plate = fs::read(cluster.path("reel/plate")).unwrap();
         write(cluster.path("reel/plate"), "a slip");
         let turn = hold(&cluster, FOLDERS_TURN);
         let mut get = Process::spawn(&mut admin.command(&format!("get {reads} reel --replace")));
@@ -199,6 +200,7 @@ fn a_get_displaces_nothing_that_the_folder_has_published_since_its_version() {
         drop(turn);
         let cap = grant(&cluster, "9 --overwrite");
         if is_delivered {
+            write(cluster.path("reel/plate"), plate);
             assert_eq!(put(&cluster, &cap, "retake", "plate --replace").code, 0);
         } else {
             write(cluster.path("reel/plate"), "retake");

@@ -234,6 +234,7 @@ impl Folders {
         } else {
             self.hints.add(path.clone())
         }
+        self.hints.set_lost(&path, events.intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM));
         if let Some(old_name) = old_name {
             self.hints.add_rename(old_name, path);
         }

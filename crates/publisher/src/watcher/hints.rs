@@ -17,6 +17,8 @@ struct Hint {
     pub(crate) first: Instant,
     /// When the path will have been quiet for long enough.
     pub(crate) due: Instant,
+    /// Whether it has been deleted or moved out of the folder, and has not come back.
+    is_lost: bool,
     /// What it was renamed from or to.
     other_names: Vec<SharePath>,
 }
@@ -34,15 +36,23 @@ impl Hints {
         self.add_at(path, Instant::now());
     }
 
+    /// Notes whether a path that has a hint has just been lost, or has just come.
+    pub(crate) fn set_lost(&mut self, path: &SharePath, is_lost: bool) {
+        if let Some(hint) = self.0.get_mut(path) {
+            hint.is_lost = is_lost;
+        }
+    }
+
     /// Both names go into one version. Apart, they would pass for a loss and a new file.
     pub(crate) fn add_rename(&mut self, old: SharePath, new: SharePath) {
         let now = Instant::now();
+        self.set_lost(&old, false);
         self.add_at(old.clone(), now).other_names.push(new.clone());
         self.add_at(new, now).other_names.push(old);
     }
 
     fn add_at(&mut self, path: SharePath, now: Instant) -> &mut Hint {
-        let new = Hint { first: now, due: now, other_names: Vec::new() };
+        let new = Hint { first: now, due: now, is_lost: false, other_names: Vec::new() };
         let hint = self.0.entry(path).or_insert(new);
         hint.due = (now + Watched::QUIET).min(hint.first + LONGEST_WAIT);
         hint
@@ -50,10 +60,21 @@ impl Hints {
 
     /// Also says when the next of the others is due.
     pub(crate) fn take_quiet(&mut self, now: Instant) -> (Vec<SharePath>, Option<Instant>) {
+        self.wait_for_other_losses();
         self.wait_for_other_names(now);
         let quiet =
             self.0.extract_if(.., |_, hint| hint.due <= now).map(|(path, _)| path).collect();
         (quiet, self.0.values().map(|hint| hint.due).min())
+    }
+
+    /// The losses of one `rm -r` are judged together. Apart, its first half would pass for a deletion that is meant.
+    fn wait_for_other_losses(&mut self) {
+        let Some(last) = self.0.values().filter(|it| it.is_lost).map(|it| it.due).max() else {
+            return;
+        };
+        for hint in self.0.values_mut().filter(|it| it.is_lost) {
+            hint.due = last.min(hint.first + LONGEST_WAIT);
+        }
     }
 
     /// Has each quiet path wait for its other names, until it has waited for the longest time.
@@ -79,6 +100,25 @@ mod tests {
 
     fn path(name: &str) -> SharePath {
         name.parse().unwrap()
+    }
+
+    #[test]
+    fn losses_are_taken_together_and_hold_up_nothing_else() {
+        let (mut hints, start) = (Hints::default(), Instant::now());
+        let (later, at_last) = (start + Watched::QUIET, start + LONGEST_WAIT);
+        let lose = |hints: &mut Hints, name, at| {
+            hints.add_at(path(name), at);
+            hints.set_lost(&path(name), true);
+        };
+        hints.add_at(path("saved"), start);
+        lose(&mut hints, "first", start);
+        lose(&mut hints, "second", later);
+        assert_eq!(hints.take_quiet(later).0, [path("saved")]);
+        assert_eq!(hints.take_quiet(later + Watched::QUIET).0, ["first", "second"].map(path));
+
+        lose(&mut hints, "first", start);
+        lose(&mut hints, "endless", at_last);
+        assert_eq!(hints.take_quiet(at_last).0, [path("first")]);
     }
 
     #[test]

@@ -121,26 +121,30 @@ impl Record {
         Ok(rows.map(|it| it.0).filter(|path| path != place && path.is_within(place)).collect())
     }
 
-    /// The disks that are mounted in the folder now, and are not `known`.
-    pub(crate) fn new_disks(&self, known: &[Disk]) -> io::Result<Vec<Disk>> {
+    /// The `known` disks, with those that are mounted in the folder now or have got its files since.
+    pub(crate) fn with_present_disks(&self, mut known: Vec<Disk>) -> io::Result<Vec<Disk>> {
         let top = self.folder().canonicalize()?;
-        let (view, places, mut new) = (View::of(&top), Places::of(&top), Vec::new());
+        let (view, places) = (View::of(&top), Places::of(&top));
         for mount in countdown_host::mounts::within(&top) {
             let Some(Ok(place)) = mount.place.to_str().map(str::parse::<SharePath>) else {
                 continue;
             };
-            let is_it = |it: &Disk| it.place == place && view.has_mounts_of(&it.seen_from);
+            let at =
+                known.iter().position(|it| it.place == place && view.has_mounts_of(&it.seen_from));
             if place.is_root()
-                || known.iter().chain(&new).any(is_it)
+                || at.is_some_and(|it| known[it].has_the_files)
                 || !top.join(mount.place).is_dir()
             {
                 continue;
             }
-            let is_there = |path: &SharePath| places.status(path).is_ok();
-            let has_the_files = self.paths_below(&place)?.iter().all(is_there);
-            new.push(Disk { place, has_the_files, seen_from: view.clone() });
+            let has_the_files =
+                self.paths_below(&place)?.iter().all(|it| places.status(it).is_ok());
+            match at {
+                Some(at) => known[at].has_the_files = has_the_files,
+                None => known.push(Disk { place, has_the_files, seen_from: view.clone() }),
+            }
         }
-        Ok(new)
+        Ok(known)
     }
 
     /// The head, and the sorted paths that `scope` covers or leads through.

@@ -63,6 +63,16 @@ impl Merge {
 }
 
 impl Change {
+    /// The trace that the group keeps if an earlier version has replaced or deleted the file that this replaces.
+    pub fn trace_of_replaced(&self) -> Option<u64> {
+        trace_of(&self.path, self.from?)
+    }
+
+    /// Whether the folder has had the path as it is since before the version with this `number`.
+    pub fn predates(&self, number: u64) -> bool {
+        self.seen_in < number
+    }
+
     /// A copy that came by exFAT or SMB has another executable bit, and is the same file.
     fn traces(&self) -> impl Iterator<Item = u64> {
         let other_mode = self.other_mode.filter(|it| Some(*it) != self.from);

@@ -18,6 +18,7 @@ use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use rustix::fs::{Dir, FileType};
 
 use super::Proposal;
+use super::proposal::state_in;
 use crate::base::{Edits, Others, Recorded, State};
 use crate::disks::record_of;
 use crate::{Excludes, Sharing};
@@ -46,6 +47,8 @@ pub struct Overlay {
     date: SystemTime,
     /// See [`Self::behind_at`].
     pub(super) behind: Vec<(SharePath, Option<State>)>,
+    /// See [`Self::replacing`].
+    pub(super) replaced: Vec<(Spelled, Option<Hash>)>,
 }
 
 impl Overlay {
@@ -53,7 +56,13 @@ impl Overlay {
     pub fn new(paths: impl IntoIterator<Item = (Spelled, Overlaid)>) -> Option<Self> {
         let paths = BTreeMap::from_iter(paths);
         let only = Scope::of_any_size(paths.keys().map(|it| it.path().clone()).collect())?;
-        Some(Self { paths, only, date: SystemTime::now(), behind: Vec::new() })
+        Some(Self {
+            paths,
+            only,
+            date: SystemTime::now(),
+            behind: Vec::new(),
+            replaced: Vec::new(),
+        })
     }
 
     /// The changes at these paths are of the newest version's files, and the folder has these contents there.
@@ -61,6 +70,12 @@ impl Overlay {
     pub fn behind_at(self, paths: impl Iterator<Item = (SharePath, Option<Content>)>) -> Self {
         let state = |it: Content| State::of_file(it.hash, it.executable);
         Self { behind: paths.map(|(path, it)| (path, it.map(state))).collect(), ..self }
+    }
+
+    /// These files of the folder go, each with its hash if that is known. The changes are published only if
+    /// none of them is its owner's unshared work.
+    pub fn replacing(self, files: impl Iterator<Item = (Spelled, Option<Hash>)>) -> Self {
+        Self { replaced: files.collect(), ..self }
     }
 
     pub fn scope(&self) -> &Scope {
@@ -291,7 +306,7 @@ impl Sharing<'_> {
         self.confirm(name, proposal, (root, number))
     }
 
-    /// The same after a kill: the `folder` has these paths as the newest version does.
+    /// The same after a kill: the `folder` has these paths as they were published, in the newest version or before.
     pub fn note_placed(
         &self,
         (name, folder, group): (&Name, &Path, GroupId),
@@ -301,13 +316,23 @@ impl Sharing<'_> {
         let run = Run::start(self.library, name, folder)?;
         serve_from_names(&run, root, &placed.iter().map(|it| &it.0).collect())?;
         let (record, mut edits) = (record_of(&run.share_dir, &run.folder, group), Edits::new());
-        let row = |state| Recorded { seen_in: number, ..Recorded::settled(state) };
         let version = run.version(root);
+        let scope = Scope::of_any_size(placed.iter().map(|it| it.0.clone()).collect());
+        let before = scope.and_then(|it| record.read(&it).ok()).unwrap_or_default().1;
+        let before = HashMap::<_, _>::from_iter(before);
+        // The folder has not seen a later version that has changed the path again.
+        let row = |path: &SharePath, state| {
+            let is_newest = version.as_ref().and_then(|it| state_in(it, path)) == Some(state);
+            let seen_in =
+                if is_newest { number } else { before.get(path).map_or(0, |it| it.seen_in) };
+            (path.clone(), Recorded { seen_in, ..Recorded::settled(state) })
+        };
         for (path, action) in placed {
             let state = match action {
                 Action::Write(content) => {
                     // A disk may set the executable bit as it likes.
                     let shared = version.as_ref().and_then(|it| it.entry_of(path).ok()?);
+                    let shared = shared.filter(|it| it.hash == content.hash);
                     Some(State::of_file(
                         content.hash,
                         shared.map_or(content.executable, |it| it.attributes.executable),
@@ -316,12 +341,18 @@ impl Sharing<'_> {
                 Action::MakeFolder => Some(State::Folder),
                 Action::Delete => None,
             };
-            edits.insert(path.clone(), row(state));
+            edits.extend([row(path, state)]);
             let above = std::iter::successors(path.parent(), SharePath::parent);
+            // A deletion makes the folders that the share keeps above it.
+            let is_made = |it: &SharePath| {
+                version.as_ref().and_then(|version| state_in(version, it))
+                    == Some(Some(State::Folder))
+                    && run.places.status(it).is_ok_and(|it| it.is_dir())
+            };
             edits.extend(
                 above
-                    .filter(|it| state.is_some() && !it.is_root())
-                    .map(|it| (it, row(Some(State::Folder)))),
+                    .filter(|it| !it.is_root() && (state.is_some() || is_made(it)))
+                    .map(|it| row(&it, Some(State::Folder))),
             );
         }
         // A record from before a restore is left for the next `share` to judge.

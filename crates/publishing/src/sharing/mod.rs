@@ -152,7 +152,11 @@ impl Sharing<'_> {
             }
             kept.extend(unchanged);
             if let Some(overlay) = &options.overlay {
-                comparison.catch_up_at(&overlay.behind).map_err(LibraryError::Conflicts)?;
+                let mut unshared = comparison.unshared_among(&run, &overlay.replaced, newest);
+                unshared.extend(comparison.catch_up_at(&overlay.behind));
+                if !unshared.is_empty() {
+                    return Err(LibraryError::Conflicts(unshared));
+                }
             }
             if options.overlay.is_none() {
                 comparison.hold_rotten_files((&run, &scan), &only);

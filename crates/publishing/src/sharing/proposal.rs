@@ -11,6 +11,7 @@ mod others_files;
 mod outdated;
 mod restored;
 mod unchanged;
+mod unshared;
 mod untouched;
 mod withdrawn;
 
@@ -365,7 +366,7 @@ fn unreadable(record: &Record, cause: &io::Error) -> Refusal {
 }
 
 /// What `version` has at `path`. `None` if that cannot be read.
-fn state_in(version: &StoredVersion, path: &SharePath) -> Option<Option<State>> {
+pub(super) fn state_in(version: &StoredVersion, path: &SharePath) -> Option<Option<State>> {
     let found = version.top(Wait::Yes).ok()?.get(path).ok()?;
     Some(found.map(|found| match found.at {
         At::Folder(_) => State::Folder,

@@ -87,9 +87,11 @@ impl Record {
         if edits.is_empty() {
             Ok(())
         } else {
-            let new_disks = self.new_disks(&self.head()?.disks.unwrap_or_default())?;
+            let disks = self.with_present_disks(self.head()?.disks.unwrap_or_default())?;
             self.change(Others::Kept, &edits, |head| {
-                new_disks.iter().for_each(|it| head.disks.get_or_insert_default().push(it.clone()));
+                if !disks.is_empty() {
+                    head.disks = Some(disks.clone());
+                }
                 head.equals = None;
                 head.ignore_text.take_if(|_| edits.contains_key(crate::Excludes::FILE));
                 head.origin = if self.was_empty { Origin::Recorded } else { head.origin };

@@ -212,25 +212,6 @@ impl<'a> Comparison<'a> {
         unchanged
     }
 
-    /// Makes the newest version the base at these paths, where a delivery replaces what the folder has. Fails with
-    /// those at which that is neither its base nor the newest version's.
-    pub fn catch_up_at(
-        &mut self,
-        paths: &[(SharePath, Option<State>)],
-    ) -> Result<(), Vec<SharePath>> {
-        let mut unshared = Vec::new();
-        for (path, had) in paths {
-            let sides = self.paths.entry(path.clone()).or_default();
-            if ![sides.base(), sides.newest].contains(had) {
-                unshared.push(path.clone());
-            }
-            sides.recorded =
-                Recorded { seen_in: self.publishing.number, ..Recorded::settled(sides.newest) };
-            self.corrected.insert(path.clone(), sides.recorded);
-        }
-        if unshared.is_empty() { Ok(()) } else { Err(unshared) }
-    }
-
     /// Where the share has changed, that may be another user's work in this very folder.
     fn add_others_notes(&mut self, only: &Scope) {
         let mut notes = self.record.notes(only);
