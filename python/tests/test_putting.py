@@ -65,6 +65,28 @@ def test_a_put_keeps_modes_and_empty_folders(
     assert (source / "out/empty").is_dir()
 
 
+@pytest.mark.parametrize("lpath", [["file1", "file2"], "file*"])
+def test_several_sources_are_one_delivery(
+    fs: CountdownFileSystem, writer: str, source: Path, lpath: Any
+) -> None:
+    (source / "out/file2").mkdir(parents=True)
+    with pytest.raises(ValueError, match="nothing was published"):
+        fs.put(lpath, f"{writer}/out/")
+    assert not (source / "out/file1").exists()
+
+
+def test_an_open_file_is_put_only_if_its_own_writer_names_it(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    with open("subdir0/open", "wb", buffering=0) as file:
+        file.write(b"flushed")
+        with pytest.raises(ValueError, match="still being written"):
+            fs.put("subdir0/", f"{writer}/out/", recursive=True)
+        fs.put(file.name, f"{writer}/out/alone")
+        fs.put([file.name, "file1"], f"{writer}/out/")
+    assert files_in(source / "out") == {"alone": "flushed", "open": "flushed", "file1": "file1"}
+
+
 def test_a_slash_names_a_folder_in_every_call(
     fs: CountdownFileSystem, writer: str, source: Path
 ) -> None:

@@ -106,7 +106,7 @@ impl Outbox {
                     .into()
             ));
         }
-        let all = (self.folder(), &self.to);
+        let all = vec![(self.folder.clone(), self.to.clone())];
         let delivered = send(&self.client, self.cap, all, manner.replace(), manner, self.out).await;
         let repeat = || {
             let to = match self.to.text() {

@@ -1,11 +1,13 @@
 //! `put`: delivers files under a write capability.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use countdown_client::{Client, Delivered, Edit};
 use countdown_model::delivery::{Replace, Spelled, require_short_message};
-use countdown_model::{CapId, Hash, Refusal, escape};
+use countdown_model::{CapId, Hash, Refusal, Scope, escape};
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -29,6 +31,9 @@ pub struct Put {
     /// List what would be sent, and send nothing. The receiver is not asked, so it may yet refuse a name
     #[arg(long)]
     dry_run: bool,
+    /// LOCAL is a JSON list of pairs, each a file or folder as bytes, and its path in the share. For Python
+    #[arg(long, hide = true, conflicts_with_all = ["path", "dry_run", "trim"])]
+    pairs: bool,
     #[command(flatten)]
     manner: Manner,
 }
@@ -99,7 +104,10 @@ pub(super) fn quoted(text: &str) -> String {
 impl Put {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (to, replace, client) = (self.target()?, self.replace()?, context.client()?);
-        let cap = context.naming(&client).writer(&self.cap, |it| it.reveals(to.path())).await?;
+        let sources =
+            if self.pairs { self.pairs()? } else { vec![(self.local.clone(), to.clone())] };
+        let fits = |scope: &Scope| sources.iter().all(|it| scope.reveals(it.1.path()));
+        let cap = context.naming(&client).writer(&self.cap, fits).await?;
         if self.dry_run {
             let trim = trim::all_frames(&self.manner.take.trim)?;
             let options = countdown_client::Put {
@@ -114,9 +122,18 @@ impl Put {
             }
             return print_edits(&Edit::all(&changes), context.out);
         }
-        let source = (&*self.local, &to);
-        let delivered = send(&client, cap, source, replace, &self.manner, context.out).await?;
+        let delivered = send(&client, cap, sources, replace, &self.manner, context.out).await?;
         context.out.result(&delivered, describe(&delivered))
+    }
+
+    fn pairs(&self) -> Result<Vec<(PathBuf, Spelled)>> {
+        let pairs: Vec<(Vec<u8>, String)> = serde_json::from_slice(&std::fs::read(&self.local)?)?;
+        let source = |(local, to): (_, String)| {
+            let local = PathBuf::from(OsString::from_vec(local));
+            self.require_a_file_for_hash(&local)?;
+            Ok((local, to.parse()?))
+        };
+        pairs.into_iter().map(source).collect()
     }
 
     fn target(&self) -> Result<Spelled, Refusal> {
@@ -130,13 +147,15 @@ impl Put {
     }
 
     fn replace(&self) -> Result<Replace, Refusal> {
-        match self.if_hash {
-            Some(_) if self.local.is_dir() => {
-                Err(Refusal::BadInput("--if has one file's hash; put that file alone".into()))
-            }
-            Some(hash) => Ok(Replace::If(hash)),
-            None => Ok(self.manner.replace()),
+        self.require_a_file_for_hash(&self.local)?;
+        Ok(self.if_hash.map_or(self.manner.replace(), Replace::If))
+    }
+
+    fn require_a_file_for_hash(&self, local: &Path) -> Result<(), Refusal> {
+        if self.if_hash.is_some() && local.is_dir() {
+            return Err(Refusal::BadInput("--if has one file's hash; put that file alone".into()));
         }
+        Ok(())
     }
 }
 
@@ -144,12 +163,14 @@ impl Put {
 pub(super) async fn send(
     client: &Client,
     cap: CapId,
-    (local, to): (&Path, &Spelled),
+    sources: Vec<(PathBuf, Spelled)>,
     replace: Replace,
     Manner { wait, allow_revert, take, .. }: &Manner,
     out: Output,
 ) -> Result<Delivered, Refusal> {
-    trim::require_delivered(&take.trim, local, to.path())?;
+    sources
+        .iter()
+        .try_for_each(|(local, to)| trim::require_delivered(&take.trim, local, to.path()))?;
     let trim = trim::all_frames(&take.trim)?;
     let bar = out.progress("putting");
     let progress = |more, all| if all > 0 { bar.set_length(all) } else { bar.inc(more) };
@@ -162,7 +183,7 @@ pub(super) async fn send(
         waits_for_mirrors: *wait,
         progress: Some(&progress),
     };
-    let delivered = client.put(cap, local, to, options).await?;
+    let delivered = client.put_all(cap, sources, options).await?;
     if let Some(note) = trim::describe_left(&delivered.left) {
         out.note(note);
     }

@@ -79,7 +79,7 @@ pub use client::Client;
 pub use commands::{Announcement, Revoked};
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use countdown_copies::{
-    Changes, Existing, Extras, Inventory, Kept, KeptCopy, Progress, Shortfall, Updated,
+    Changes, Existing, Extras, Fetched, Inventory, Kept, KeptCopy, Progress, Shortfall, Updated,
     has_attributes, set_attributes, timestamps, write_sparsely,
 };
 pub use countdown_scheduler::Depth;

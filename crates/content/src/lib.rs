@@ -54,6 +54,7 @@ mod shape;
 mod source;
 pub mod store;
 mod survey;
+mod syncing;
 mod tree;
 mod verified_tree;
 mod verify;

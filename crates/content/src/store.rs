@@ -1,6 +1,6 @@
 //! The library's inner parts, from which `countdown-publishing` makes and stores a version.
 //!
-//! No other crate should need them. They change with the stored format.
+//! A copy that is submitted reads its disk with [`Tree`] and [`Writers`] too. The others change with the stored format.
 
 pub use crate::codec::{Format, Reader};
 pub use crate::cores::ensure_a_pool;

@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use countdown_content::Kind;
+use countdown_content::store::Tree;
+use countdown_content::{Kind, Places};
 use countdown_model::delivery::{Base, Content, Replace};
+use countdown_model::words::shown;
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 
@@ -16,6 +19,7 @@ use super::guard::{Guard, Rules};
 use super::index::{Row, State};
 use super::item::{Item, ItemKind};
 use super::marks::{Claim, Identity, Key, Mark, keeps_modes};
+use super::neighbours::Neighbours;
 use super::record::{Record, recorded_folder, recorded_shares};
 
 /// A folder into which this device has downloaded some share.
@@ -31,14 +35,13 @@ pub struct Candidate {
 
 /// What a copy has last fetched or put at each path.
 pub struct Fetched {
-    pub(crate) top: PathBuf,
+    pub(crate) places: Places,
     pub(crate) record: Arc<Mutex<Record>>,
-    guard: Guard,
+    pub(crate) guard: Guard,
     /// As it was when it was first needed.
     index: OnceLock<HashMap<SharePath, Row>>,
     pub(crate) keeps_modes: bool,
-    /// What downloads of other shares have put in the same folder.
-    others: OnceLock<Record>,
+    pub(crate) neighbours: Neighbours,
 }
 
 /// What a copy's record says of one of its files.
@@ -55,14 +58,12 @@ pub enum Standing {
 }
 
 impl Candidate {
-    /// The copy in which `local` has the path `to`.
-    pub fn around(cache_dir: &Path, local: &Path, to: &SharePath) -> Option<Self> {
+    /// The canonical folder in which `local` has the path `to`.
+    pub fn top_around(local: &Path, to: &SharePath) -> Option<PathBuf> {
         let local = local.canonicalize().ok()?;
         let top = local.ancestors().nth(to.parts().count())?;
-        if local.strip_prefix(top).ok()?.to_str()?.parse::<SharePath>().ok()? != *to {
-            return None;
-        }
-        Self::at(cache_dir, top)
+        let inside = local.strip_prefix(top).ok()?.to_str()?.parse::<SharePath>().ok()?;
+        (inside == *to).then(|| top.into())
     }
 
     /// The copy whose top is the canonical `top`.
@@ -98,12 +99,12 @@ impl Candidate {
         };
         let guard = Guard::new(record.clone(), rules, Arc::default()).of_own_work();
         Some(Fetched {
-            top,
+            places: Places::of(&top),
             record,
             guard,
             index: OnceLock::new(),
             keeps_modes,
-            others: OnceLock::new(),
+            neighbours: Neighbours::default(),
         })
     }
 }
@@ -227,10 +228,22 @@ impl Fetched {
         self.record.lock().on_own_change((self.guard.place(path), &had), content.map(|it| it.hash));
     }
 
-    /// Whether it has fetched or submitted some file in `scope`. True also if it has no names to go by.
-    pub fn has_any_of(&self, scope: &Scope) -> bool {
+    /// Whether it has fetched or submitted some file in `scope`. True also if it has no names to go by. The index
+    /// may have lost rows, so the marks of the paths that are `present` count too.
+    pub fn has_any_of<'a>(
+        &self,
+        scope: &Scope,
+        mut present: impl Iterator<Item = &'a SharePath>,
+    ) -> bool {
+        let was_fetched = |path: &SharePath| {
+            let record = self.record.lock();
+            let mut marks = record.marks_at(self.guard.place(path)).map(|it| it.1);
+            marks.any(|it| it.has_content() && was_there(&it) && it != it.put())
+        };
+        let mut rows = self.indexed().iter().filter(|it| it.1.state != State::Put);
         !self.has_index()
-            || self.indexed().keys().any(|it| scope.covers(it) && self.had_a_file_at(it))
+            || rows.any(|(path, _)| scope.covers(path) && self.had_a_file_at(path))
+            || present.any(|path| scope.covers(path) && was_fetched(path))
     }
 
     /// Whether the record cannot say what this very folder last had at `path`: it is another folder's, or
@@ -252,16 +265,6 @@ impl Fetched {
             && first.parse().is_ok_and(|first| self.knows(&first))
     }
 
-    /// Whether a download of another share wrote the very file `local` at `path`, and it is unchanged.
-    pub fn is_another_shares(&self, path: &SharePath, content: Content, local: &Path) -> bool {
-        let others = self.others.get_or_init(|| self.record.lock().of_other_shares());
-        let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
-        others.knows(place)
-            && File::open(local)
-                .and_then(|file| Identity::of(&file))
-                .is_ok_and(|it| others.claim(place, mark, it) == Claim::Written)
-    }
-
     /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.
     /// `None` if no download has looked there.
     pub fn earlier(&self, path: &SharePath, edited: Content) -> Option<Replace> {
@@ -272,10 +275,26 @@ impl Fetched {
         }
     }
 
+    /// Makes what the folder has at `paths`, or their absence, durable. That must come before the record has them.
+    pub fn sync<'a>(&self, paths: impl Iterator<Item = &'a SharePath>) -> Result<(), Refusal> {
+        let spelled = Vec::from_iter(paths.map(|it| self.places.spelling(it)));
+        let files = Vec::from_iter(spelled.iter().map(String::as_str));
+        let above = files.iter().flat_map(|it| Path::new(*it).ancestors().skip(1));
+        let folders = Vec::from_iter(BTreeSet::from_iter(above.filter_map(Path::to_str)));
+        let failed = |(place, error): (&str, io::Error)| {
+            Refusal::LocalFault(format!(
+                "cannot sync `{}`: {error}",
+                shown(&self.places.top().join(place))
+            ))
+        };
+        let tree = Tree::open(self.places.top()).map_err(|error| failed(("", error)))?;
+        tree.sync(files, folders).map_err(failed)
+    }
+
     /// Notes that these files are about to be sent. Their sender may never learn whether they were
     /// published, so a return to their earlier bytes is the user's work too.
-    pub fn on_sending(&self, edits: &[(SharePath, Content)]) {
-        for (path, _) in edits {
+    pub fn on_sending<'a>(&self, paths: impl Iterator<Item = &'a SharePath>) {
+        for path in paths {
             let (place, mut record) = (self.guard.place(path), self.record.lock());
             let marks = record.marks_at(place).map(|(_, mark, _)| mark).filter(was_there);
             for mark in Vec::from_iter(marks) {
@@ -289,12 +308,22 @@ impl Fetched {
     /// in the copy, so no download deletes them. If that cannot be saved, a later edit is refused.
     pub fn on_delivered(&self, edits: &[(SharePath, Content)], deleted: &[SharePath]) {
         deleted.iter().for_each(|path| self.forget(path));
+        let mut rows = Vec::new();
         for (path, content) in edits {
             self.on_own_change(path, Some(*content));
             let (place, mark) = (self.guard.place(path), Mark::file(content.hash));
             let is_same = |other: Mark| other.content() == mark.content();
             self.record.lock().settle(place, mark.put(), u64::MAX, is_same);
             self.guard.note_executable(place, Some(content.executable));
+            // Only a row shows that the file has gone again.
+            let state = self.indexed().get(path).map(|it| it.state);
+            if matches!(state, None | Some(State::Put | State::Leaving | State::Folder)) {
+                let row = Row { content: mark.content(), state: State::Put, since: None };
+                rows.push((path.clone(), row));
+            }
+        }
+        if self.has_index() {
+            self.guard.add_to_index(&rows, true);
         }
         self.guard.save().ok();
     }
@@ -349,6 +378,7 @@ impl Fetched {
         }
         overtaken.iter().for_each(|path| self.record.lock().end_own_past(self.guard.place(path)));
         self.guard.update_index();
+        self.record.lock().note_disks(&self.places);
         self.record.lock().save().map_err(|why| {
             Refusal::LocalFault(format!(
                 "it is published, but {why}; submit again once that is mended"
@@ -392,7 +422,7 @@ impl Fetched {
 
     /// Whether the folder has nothing at `path` now.
     pub fn lacks(&self, path: &SharePath) -> bool {
-        self.top.join(path.as_str()).symlink_metadata().is_err()
+        self.places.status(path).is_err()
     }
 
     pub fn has_index(&self) -> bool {
@@ -422,14 +452,26 @@ impl Fetched {
         self.contents(path).iter().any(|it| *it != Mark::FOLDER.content())
     }
 
-    /// Whether a file whose stamp says that it has `content` needs no second look. A disk that keeps no modes
-    /// keeps no status times either.
-    pub(crate) fn has_surely(&self, path: &SharePath, content: [u8; 10]) -> bool {
+    /// Whether a file whose stamp says that it has `content` needs no second look.
+    pub(crate) fn has_surely(&self, path: &SharePath, content: [u8; 10], executable: bool) -> bool {
+        let place = self.guard.place(path);
+        let has_new_mode = self.guard.was_executable(place) == Some(!executable);
         let record = self.record.lock();
-        let mut marks = record.marks_at(self.guard.place(path)).map(|it| it.1).peekable();
-        self.keeps_modes
+        let mut marks = record.marks_at(place).map(|it| it.1).peekable();
+        !has_new_mode
             && marks.peek().is_some()
             && marks.all(|it| it.content() == content && it != it.put())
+    }
+
+    /// Whether the record and the index have all that can be known of a file that is [as it was
+    /// fetched](Standing::Fetched).
+    pub fn has_nothing_to_learn(&self, item: &Item) -> bool {
+        let path = item.path.path();
+        item.kind == ItemKind::File(None)
+            && !self.is_unconfirmed(path)
+            && self.indexed().get(path).is_some_and(|row| {
+                matches!(row.state, State::File(_)) && self.contents(path) == [row.content]
+            })
     }
 
     /// Whether `content` is surely the last that the copy had at `path`.

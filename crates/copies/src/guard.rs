@@ -8,9 +8,10 @@ use std::io;
 use std::iter::successors;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Places};
 use countdown_host::writers::is_open_for_writing;
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
@@ -244,13 +245,14 @@ impl Guard {
     /// Notes that `path` is about to be deleted, so that its absence is not taken for the user's doing.
     pub fn on_leaving(&self, path: &SharePath) {
         let row = Row { content: [0; 10], state: State::Leaving, since: None };
-        self.add_to_index(&[(path.clone(), row)]);
+        self.add_to_index(&[(path.clone(), row)], false);
     }
 
-    fn add_to_index(&self, rows: &[(SharePath, Row)]) {
+    pub fn add_to_index(&self, rows: &[(SharePath, Row)], syncs: bool) {
         let record = self.record.lock();
         if let Some(index) = record.index().filter(|it| !rows.is_empty() || !it.exists()) {
-            index.add(rows, |path| record.knows(self.place(path))).ok();
+            let added = index.add(rows, |path| record.knows(self.place(path)));
+            added.and_then(|()| if syncs { index.sync() } else { Ok(()) }).ok();
         }
     }
 
@@ -263,7 +265,7 @@ impl Guard {
             let content = placed.get(&self.place(&path).key())?.content();
             Some((path, Row { content, state, since: self.since }))
         };
-        self.add_to_index(&Vec::from_iter(stamped.into_iter().filter_map(row)));
+        self.add_to_index(&Vec::from_iter(stamped.into_iter().filter_map(row)), true);
     }
 
     /// Whether the share had the file at `place` executable when the copy last followed it in that.
@@ -308,11 +310,18 @@ impl Guard {
         self.note_executable(place, None);
     }
 
+    /// See [`Record::note_disks`].
+    pub fn note_disks(&self, top: &Path) {
+        if let Ok(top) = top.canonicalize() {
+            self.record.lock().note_disks(&Places::of(&top));
+        }
+    }
+
     /// Makes the marks durable. If the download can do without, it only reports a failure.
     pub fn save(&self) -> Result<(), Refusal> {
         let mut unsettled = self.unsettled.lock();
         if !unsettled.is_empty() {
-            self.add_to_index(&std::mem::take(&mut *unsettled));
+            self.add_to_index(&std::mem::take(&mut *unsettled), false);
         }
         drop(unsettled);
         let saved = self.record.lock().save();

@@ -1,9 +1,9 @@
 //! The names of a copy's files, and how each looked when its bytes were last known.
 //!
 //! The [record](super::record) has only hashes of paths, so it cannot name a file that has gone, and it
-//! has no times. The index is never synced: a row that is lost or damaged costs a hash, or leaves a deletion
-//! unseen until the next download. A download adds a row before it changes a name, and another once that is
-//! durable, so the index also shows where one was cut off.
+//! has no times. A row that is lost or damaged costs a hash, or leaves a deletion unseen until the next download.
+//! A download adds a row before it changes a name, and another once that is durable, so the index also shows where
+//! one was cut off. Only those last rows are synced.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -24,8 +24,9 @@ const HEAD_BYTES: usize = 17;
 const SPARE_BYTES: u64 = 1 << 20;
 
 /// The word that stands in the place of a stamp, for each state that has none.
-const WORDS: [(State, &str); 6] = [
+const WORDS: [(State, &str); 7] = [
     (State::File(None), ""),
+    (State::Put, "put"),
     (State::Link, "link"),
     (State::Folder, "folder"),
     (State::Arriving { executable: false }, "arriving"),
@@ -54,6 +55,8 @@ pub(crate) struct Moment(i64);
 pub(crate) enum State {
     /// It had the content at this stamp.
     File(Option<Stamp>),
+    /// A file that no download has brought, and that a `put` has delivered.
+    Put,
     Link,
     Folder,
     /// A download was about to give it the name.
@@ -76,7 +79,7 @@ impl Moment {
 
 impl Row {
     pub fn is_settled(&self) -> bool {
-        matches!(self.state, State::File(_) | State::Link | State::Folder)
+        matches!(self.state, State::File(_) | State::Put | State::Link | State::Folder)
     }
 }
 
@@ -101,8 +104,13 @@ impl Index {
         Some(Self(record.parent()?.parent()?.join("indexes").join(record.file_stem()?)))
     }
 
+    /// False also for one that a power cut has emptied.
     pub fn exists(&self) -> bool {
-        self.0.exists()
+        File::open(&self.0).is_ok_and(|it| head_of(&it).is_some())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        File::open(&self.0)?.sync_data()
     }
 
     pub fn read(&self) -> HashMap<SharePath, Row> {
@@ -122,9 +130,7 @@ impl Index {
         files::private_folder(folder)?;
         let _lock = lock(folder)?;
         let mut file = File::options().read(true).append(true).create(true).open(&self.0)?;
-        let (mut head, length) = ([0; HEAD_BYTES - 1], file.metadata()?.len());
-        let last = file.read_exact_at(&mut head, 0).ok().and_then(|()| str::from_utf8(&head).ok());
-        let last = last.and_then(|it| u64::from_str_radix(it, 16).ok());
+        let (last, length) = (head_of(&file), file.metadata()?.len());
         if last.is_some_and(|last| length <= last.saturating_mul(2).saturating_add(SPARE_BYTES)) {
             // The first NUL ends a row that a kill has cut short.
             return file
@@ -133,14 +139,19 @@ impl Index {
         let mut all = self.read();
         all.retain(|path, _| known(path));
         rows.iter().for_each(|it| take_in(&mut all, it.clone()));
-        let (rows, staged) = (encode(all.iter()), self.0.with_added_extension("new"));
-        fs::write(&staged, [format!("{:016x}\0", rows.len()).into_bytes(), rows].concat())?;
-        fs::rename(staged, &self.0)
+        let rows = encode(all.iter());
+        files::replace(&self.0, &[format!("{:016x}\0", rows.len()).into_bytes(), rows].concat())
     }
 
     pub fn delete(self) {
         fs::remove_file(self.0).ok();
     }
+}
+
+fn head_of(file: &File) -> Option<u64> {
+    let mut head = [0; HEAD_BYTES - 1];
+    file.read_exact_at(&mut head, 0).ok()?;
+    u64::from_str_radix(str::from_utf8(&head).ok()?, 16).ok()
 }
 
 /// Bytes that are only seen again keep their `since`.

@@ -13,6 +13,7 @@ mod cut;
 mod dead_links;
 mod destination;
 mod disk;
+mod disks;
 mod displace;
 mod download;
 mod drift;
@@ -30,6 +31,7 @@ mod lock;
 mod marks;
 mod names;
 mod naming;
+mod neighbours;
 mod options;
 mod own_past;
 mod partial;
@@ -62,7 +64,7 @@ pub use options::{Changes, Existing, Kept, Progress};
 pub use remote::{Folder, Remote};
 pub use sending::{Last, Sending};
 pub use shortfall::Shortfall;
-pub use survey::Survey;
+pub use survey::{Survey, is_never_shared};
 
 /// The folders that one walk lists side by side.
 pub const LISTINGS_AT_ONCE: usize = 8;

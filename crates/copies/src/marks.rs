@@ -71,6 +71,11 @@ impl Mark {
     /// At a path's place for doubts: a download was about to give a file or link this name.
     pub(crate) const ARRIVING: Self = Self([10; 16]);
 
+    /// At the place for disks: the copy's files below `path` are on a disk that is mounted there.
+    pub(crate) fn disk(path: &str) -> Self {
+        Self([11; 16]).with(path.as_bytes())
+    }
+
     pub fn of(kind: &Kind) -> Self {
         match kind {
             Kind::File(file) => Self::file(file.hash),

@@ -33,7 +33,7 @@ impl Fetched {
         differing: &HashSet<&SharePath>,
         equal: &HashSet<SharePath>,
     ) -> Vec<&'a SharePath> {
-        let status = |path: &SharePath| self.top.join(path.as_str()).symlink_metadata().ok();
+        let status = |path: &SharePath| self.places.status(path).ok();
         let suspect = |path: &'a SharePath| {
             let since = self.indexed().get(path)?.since?;
             let mut above = successors(path.parent(), SharePath::parent);
@@ -70,7 +70,7 @@ impl Fetched {
             let is_dated_back = self.keeps_modes
                 && dated < *since
                 && dated < Moment::new(status.ctime(), status.ctime_nsec())
-                && (*files > 0 || self.is_same_folder(folder, &self.top.join(folder.as_str())));
+                && (*files > 0 || self.is_same_folder(folder, &self.places.find(folder)));
             let is_rewritten = rewritten == files && *first_rewritten > Some(*since);
             *latest < Some(*since) && (is_dated_back || is_rewritten)
         });

@@ -157,7 +157,7 @@ impl Sending {
                     continue;
                 }
             };
-            let local = self.copy.top.join(path.text());
+            let local = self.copy.places.find(path.path());
             items.push((Item { local, path, kind }, action.content()));
         }
         if sent.is_empty() {

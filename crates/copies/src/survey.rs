@@ -2,19 +2,23 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::iter::successors;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::map_on_all_cores;
+use countdown_content::{Places, map_on_all_cores};
+use countdown_host::writers::is_in_memory;
 use countdown_model::delivery::{Spelled, is_a_deleted_files_name};
-use countdown_model::{Refusal, SharePath, escape};
+use countdown_model::words::shown;
+use countdown_model::{Refusal, SharePath};
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, openat, statat};
 
 use super::fetched::Fetched;
 use super::index::{Row, Stamp, State};
 use super::item::{Item, ItemKind};
+use super::marks::keeps_modes;
 
 #[derive(Default)]
 pub struct Survey {
@@ -31,7 +35,8 @@ pub struct Survey {
 /// What one folder holds.
 #[derive(Default)]
 struct Listing {
-    items: Vec<Item>,
+    /// Each with whether it is executable.
+    items: Vec<(Item, bool)>,
     folders: Vec<(Spelled, PathBuf)>,
 }
 
@@ -40,14 +45,14 @@ impl Fetched {
     pub fn survey(&self, within: &[Spelled]) -> Result<Survey, Refusal> {
         let index = self.indexed();
         let (mut survey, mut seen) = (Survey::default(), HashSet::new());
-        let (items, folders) = items_at(&self.top, within)?;
-        for item in items {
+        let (items, folders) = items_at(&self.places, within)?;
+        for (item, is_executable) in items {
             let path = item.path.path();
             if !seen.insert(self.key(path)) {
                 let why = format!("two names for `{path}` differ only in Unicode form; rename one");
                 return Err(Refusal::BadInput(why));
             }
-            if !self.is_as_it_was(&item, index) {
+            if !self.is_as_it_was(&item, is_executable, index) {
                 survey.suspects.push(item);
             }
         }
@@ -80,13 +85,18 @@ impl Fetched {
         Ok(survey)
     }
 
-    fn is_as_it_was(&self, item: &Item, index: &HashMap<SharePath, Row>) -> bool {
+    fn is_as_it_was(
+        &self,
+        item: &Item,
+        is_executable: bool,
+        index: &HashMap<SharePath, Row>,
+    ) -> bool {
         let path = item.path.path();
         match item.kind {
             ItemKind::File(stamp) => index.get(path).is_some_and(|row| {
                 stamp.is_some()
                     && row.state == State::File(stamp)
-                    && self.has_surely(path, row.content)
+                    && self.has_surely(path, row.content, is_executable)
             }),
             ItemKind::EmptyFolder => path.is_root() || self.has_folder(path),
             ItemKind::Other => item.local.read_link().is_ok_and(|it| self.has_link(path, &it)),
@@ -94,13 +104,19 @@ impl Fetched {
     }
 }
 
+type Found = (Vec<(Item, bool)>, Vec<SharePath>);
+
 /// With the paths of all folders.
-fn items_at(top: &Path, within: &[Spelled]) -> Result<(Vec<Item>, Vec<SharePath>), Refusal> {
+fn items_at(places: &Places, within: &[Spelled]) -> Result<Found, Refusal> {
     let mut start = Listing::default();
     for path in within {
-        let local = top.join(path.text());
+        let path: Spelled = places.spelling(path.path()).parse()?;
+        let local = places.top().join(path.text());
         match statat(CWD, &local, AtFlags::SYMLINK_NOFOLLOW).map_err(io::Error::from) {
-            Ok(stat) => start.add(path.clone(), local, &stat),
+            Ok(stat) => {
+                let above = local.parent().and_then(|it| File::open(it).ok());
+                start.add(path, local, &stat, above.as_ref().is_some_and(stamps_writes));
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(unreadable(&local, error)),
         }
@@ -121,8 +137,8 @@ fn items_at(top: &Path, within: &[Spelled]) -> Result<(Vec<Item>, Vec<SharePath>
 fn list((path, local): (Spelled, PathBuf)) -> Result<Listing, Refusal> {
     let failed = |error: rustix::io::Errno| unreadable(&local, error.into());
     let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let folder = openat(CWD, &local, flags, Mode::empty()).map_err(failed)?;
-    let mut listing = Listing::default();
+    let folder = File::from(openat(CWD, &local, flags, Mode::empty()).map_err(failed)?);
+    let (mut listing, has_stamps) = (Listing::default(), stamps_writes(&folder));
     for entry in Dir::read_from(&folder).map_err(failed)? {
         let entry = entry.map_err(failed)?;
         let name = OsStr::from_bytes(entry.file_name().to_bytes());
@@ -134,30 +150,36 @@ fn list((path, local): (Spelled, PathBuf)) -> Result<Listing, Refusal> {
             Refusal::BadInput(format!("the name `{}` is not valid UTF-8; rename it", shown(&local)))
         })?;
         match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
-            Ok(stat) => listing.add(path.join(text)?, local, &stat),
+            Ok(stat) => listing.add(path.join(text)?, local, &stat, has_stamps),
             Err(rustix::io::Errno::NOENT) => {}
             Err(error) => return Err(unreadable(&local, error.into())),
         }
     }
     if listing.items.is_empty() && listing.folders.is_empty() {
-        listing.items.push(Item { path, local, kind: ItemKind::EmptyFolder });
+        listing.items.push((Item { path, local, kind: ItemKind::EmptyFolder }, false));
     }
     Ok(listing)
 }
 
 impl Listing {
-    fn add(&mut self, path: Spelled, local: PathBuf, stat: &Stat) {
+    fn add(&mut self, path: Spelled, local: PathBuf, stat: &Stat, has_stamps: bool) {
         let kind = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => return self.folders.push((path, local)),
-            FileType::RegularFile => ItemKind::File(Stamp::of(stat)),
+            FileType::RegularFile => ItemKind::File(Stamp::of(stat).filter(|_| has_stamps)),
             _ => ItemKind::Other,
         };
-        self.items.push(Item { path, local, kind });
+        self.items.push((Item { path, local, kind }, stat.st_mode & 0o100 != 0));
     }
 }
 
+/// Whether every write to a file in `folder` changes its stamp. A disk that keeps no modes keeps no status
+/// times either.
+fn stamps_writes(folder: &File) -> bool {
+    !is_in_memory(folder) && keeps_modes(folder).unwrap_or(false)
+}
+
 /// Countdown's own records and working files, and the names of deleted files that are still open.
-fn is_never_shared(name: &OsStr) -> bool {
+pub fn is_never_shared(name: &OsStr) -> bool {
     name == ".countdown"
         || name.as_bytes().starts_with(b".countdown-")
         || is_a_deleted_files_name(name)
@@ -165,8 +187,4 @@ fn is_never_shared(name: &OsStr) -> bool {
 
 fn unreadable(local: &Path, error: io::Error) -> Refusal {
     Refusal::LocalFault(format!("cannot read `{}`: {error}", shown(local)))
-}
-
-fn shown(local: &Path) -> String {
-    escape(&local.to_string_lossy()).into_owned()
 }

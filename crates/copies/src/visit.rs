@@ -58,6 +58,7 @@ impl Visit {
             let barred = self.clashes.iter().flatten().cloned().collect();
             to.skip_taken_names(&self.guard, &mut rest, barred)?;
             self.dates = rest.dates.clone();
+            self.guard.note_disks(&to.shown);
             self.guard.save().map(|()| (self, rest))
         });
         (self, *inventory) = begun.await?;
@@ -79,6 +80,8 @@ impl Visit {
     pub async fn end(self, shortfall: Shortfall) -> Result<Shortfall, Refusal> {
         blocking(move || {
             self.guard.settle()?;
+            self.guard.note_disks(&self.to.shown);
+            self.guard.save()?;
             let in_the_way = std::mem::take(&mut *self.guard.in_the_way.lock());
             let (in_the_way, clashes) = (in_the_way.into_iter().collect(), self.clashes);
             let still_open = std::mem::take(&mut *self.guard.still_open.lock());

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -47,6 +47,8 @@ const LOCAL_FILE_SYSTEMS: [u32; 19] = [
 ];
 /// Its writers are local too, but a mapping holds only the file beneath.
 const OVERLAY: u32 = 0x794c_7630;
+/// tmpfs, ramfs and hugetlbfs.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 /// A file's times may lag behind the clock by this.
 const CLOCK_TICK: Duration = Duration::from_millis(20);
 
@@ -151,6 +153,26 @@ fn writable_descriptors() -> Descriptors {
 /// Whether this kernel sees every write to `file`, and dates it by this machine's clock.
 pub fn is_local(file: &File) -> bool {
     file_system(file).is_some_and(|kind| kind == OVERLAY || LOCAL_FILE_SYSTEMS.contains(&kind))
+}
+
+/// Such a file system dates a write through a mapping only if its page was not read first.
+pub fn is_in_memory(file: &File) -> bool {
+    file_system(file).is_some_and(|kind| IN_MEMORY.contains(&kind))
+}
+
+/// This process's descriptors that have `file` open for writing.
+pub fn own_writers(file: &File) -> Vec<RawFd> {
+    let (Ok(metadata), Some(path)) = (file.metadata(), path_of(file)) else { return Vec::new() };
+    let is_it = |link: &PathBuf| {
+        // The name comes first, as another file's disk may hang.
+        link.read_link().is_ok_and(|it| it.file_name() == path.file_name())
+            && is_writable(link)
+            && link
+                .metadata()
+                .is_ok_and(|it| (it.dev(), it.ino()) == (metadata.dev(), metadata.ino()))
+    };
+    let links = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten().map(|it| it.path());
+    links.filter(is_it).filter_map(|link| link.file_name()?.to_str()?.parse().ok()).collect()
 }
 
 fn file_system(file: &File) -> Option<u32> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use countdown_client::Client;
+use countdown_client::{Client, Fetched};
 use countdown_content::Library;
 use countdown_mirror::{Awaited, LastPublished, OtherOffers, require_unshare_heard};
 use countdown_model::{Hash, Refusal, Scope};
@@ -248,6 +248,7 @@ impl Share {
             return Ok(Try::Unchanged(shared));
         }
         start.rules.keep_texts(&context.home)?;
+        let copy = self.warn_copy(client, &start, proposal, round).await;
         let told = (replaced, round);
         let announced = self.announce(context, client, library, &start, &shared, told).await;
         let offers = match announced {
@@ -261,10 +262,9 @@ impl Share {
             tracing::warn!("cannot note the version for a restore: {error}");
         }
         self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
-        if round.delivered.is_none()
-            && let Err(error) =
-                self.tell_copy(client, library, &start, (version.root, proposal)).await
-        {
+        if let Err(error) = copy.and_then(|copy| {
+            copy.map_or(Ok(()), |it| self.tell_copy(&it, library, (version.root, proposal)))
+        }) {
             tracing::warn!("cannot note what was shared for `submit`: {error}");
         }
         start.rules.remember(&context.home, &start.basis, start.number_of(version))?;
@@ -287,21 +287,30 @@ impl Share {
         if is_unavailable && has_moved().await { Ok(Try::Overtaken(error)) } else { Err(error) }
     }
 
-    /// If the folder is also a download, its next `submit` must build on the changes of the version `root`.
-    async fn tell_copy(
+    /// If the folder is also a download, notes there which paths are about to change in the share. A kill after
+    /// the commit then cannot make `submit` take their earlier bytes for the share's.
+    async fn warn_copy(
         &self,
         client: &Client,
-        library: &Library,
         start: &Start,
+        proposal: &Proposal,
+        round: &Round,
+    ) -> Result<Option<Fetched>> {
+        let changes = &proposal.merge.changes;
+        let is_own = round.delivered.is_none() && !changes.is_empty() && proposal.is_in_place();
+        let Some(share) = start.share.as_ref().filter(|_| is_own) else { return Ok(None) };
+        let copy = client.copy_in(&self.folder, share.id).await?;
+        Ok(copy.inspect(|it| block_in_place(|| it.on_sending(changes.iter().map(|it| &it.path)))))
+    }
+
+    /// The next `submit` of `copy` must build on the changes of the version `root`.
+    fn tell_copy(
+        &self,
+        copy: &Fetched,
+        library: &Library,
         (root, proposal): (Hash, &Proposal),
     ) -> Result<()> {
         let changes = &proposal.merge.changes;
-        let Some(share) =
-            start.share.as_ref().filter(|_| !changes.is_empty() && proposal.is_in_place())
-        else {
-            return Ok(());
-        };
-        let Some(copy) = client.copy_in(&self.folder, share.id).await? else { return Ok(()) };
         block_in_place(|| {
             let version = library.unbound_catalog(&self.name, root)?;
             let kinds = changes.iter().map(|it| Ok((it.path.clone(), version.kind_of(&it.path)?)));

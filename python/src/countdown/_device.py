@@ -88,14 +88,14 @@ class Command:
             self._process.kill()
 
 
-def run_with_caller(device: Device, *words: str) -> Any:
+def run_with_caller(device: Device, *words: str, **options: Any) -> Any:
     """Runs a subcommand that must not outlive this call, whether that is interrupted or killed."""
     env = {**os.environ, "COUNTDOWN_END_WITH_PARENT": "stdin"}
     with ExitStack() as stack:
         lifeline, held_open = os.pipe()
         stack.callback(os.close, lifeline)
         stack.callback(os.close, held_open)
-        command = Command(device, *words, env=env, stdin=lifeline)
+        command = Command(device, *words, env=env, stdin=lifeline, **options)
         stack.callback(command.end)
         return command.result()
 

@@ -295,8 +295,9 @@ class CountdownFileSystem(AbstractFileSystem):
             uploads = list(_uploads.expand(lpath, self._target(rpath), recursive))
         _uploads.require_distinct(uploads)
         callback.set_size(len(uploads))
-        for upload in callback.wrap(uploads):
-            self._delivery(upload.path, options)(upload.local)
+        chosen = _writing.options_of(**(self._write_defaults | options))
+        _writing.put_all(self._requests.device, uploads, chosen)
+        callback.relative_update(len(uploads))
 
     def put_file(
         self,

@@ -1,13 +1,17 @@
 """Delivering files under a write capability, by ``countdown put``."""
 
 import errno
+import json
 import os
+import tempfile
 import warnings
 from collections.abc import Mapping
+from contextlib import ExitStack, suppress
 from functools import lru_cache
 from typing import Any
 
 from countdown._device import Command, Device, run_with_caller
+from countdown._uploads import Upload
 
 KEYWORDS = ("wait", "replace", "allow_revert", "if_hash", "message")
 # Libraries pass these to any filesystem. They change no result.
@@ -53,12 +57,43 @@ def options_of(
 
 def put(device: Device, path: str, options: list[str], local: str) -> None:
     """Returns once the file or folder ``local`` is synced and published at ``CAP/path``."""
-    cap, _, inside = path.partition("/")
-    to = [f"--path={inside}"] if inside else []
-    delivered = run_with_caller(device, "put", *to, *options, "--", cap, os.fspath(local))
+    put_all(device, [Upload(os.fspath(local), path)], options)
+
+
+def put_all(device: Device, uploads: list[Upload], options: list[str]) -> None:
+    """Publishes all ``uploads`` in one version, or none."""
+    caps = {it.path.partition("/")[0] for it in uploads}
+    if len(caps) > 1:
+        raise ValueError("one delivery has one capability; put the files of each by themselves")
+    if not uploads:
+        return
+    pairs = [(it.local, it.path.partition("/")[2]) for it in uploads]
+    with ExitStack() as stack:
+        if len(pairs) == 1:
+            source, inside = pairs[0]
+            to = [f"--path={inside}"] if inside else []
+        else:
+            listed = stack.enter_context(tempfile.NamedTemporaryFile("w", prefix="countdown-list-"))
+            json.dump([(list(os.fsencode(local)), inside) for local, inside in pairs], listed)
+            listed.flush()
+            source, to = listed.name, ["--pairs"]
+        own = _copies_of_descriptors({os.path.realpath(it.local) for it in uploads}, stack)
+        words = "put", *to, *options, "--", caps.pop(), source
+        delivered = run_with_caller(device, *words, pass_fds=own)
     # A single file is no take.
-    if os.path.isdir(local):
+    if any(os.path.isdir(it.local) for it in uploads):
         warn_of_left(delivered)
+
+
+def _copies_of_descriptors(files: set[str], stack: ExitStack) -> list[int]:
+    """``put`` refuses a file that is open for writing, unless its caller hands the descriptor on."""
+    copies = []
+    for number in os.listdir("/proc/self/fd") if os.path.isdir("/proc/self/fd") else []:
+        with suppress(OSError):
+            if os.readlink(f"/proc/self/fd/{number}") in files:
+                copies.append(os.dup(int(number)))
+                stack.callback(os.close, copies[-1])
+    return copies
 
 
 def warn_of_left(delivered: Mapping[str, Any]) -> None:

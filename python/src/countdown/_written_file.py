@@ -74,7 +74,9 @@ class WritingFile(_ClosedWithCare, io.BufferedRandom):
             if not self.closed:
                 raise ValueError(f"{self.path!r} is still open; close it before you commit it")
             if self._is_whole:
-                self._deliver(self._local)
+                # A fork may still have it open. That is no writer if the caller has it open too.
+                with open(self._local, "r+b"):
+                    self._deliver(self._local)
         finally:
             self.discard()
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Existing, Extras, Inventory, KeptCopy};
-use countdown_content::RECORD_FOLDER;
+use countdown_content::{Places, RECORD_FOLDER};
 use countdown_model::{Outcome, Refusal, Scope, SharePath, escape};
 use countdown_publishing::Record;
 use serde_json::json;
@@ -79,9 +79,10 @@ impl Get {
         };
         let mut updated = complete(updated, &mut copy, self.adopt, out)?;
         let named = HashSet::<_>::from_iter(&updated.left);
+        let places = Places::of(&self.dest);
         originals.retain(|it| {
             !named.contains(it)
-                && self.dest.join(it).symlink_metadata().is_ok_and(|it| !it.is_dir())
+                && it.parse().is_ok_and(|it| places.status(&it).is_ok_and(|it| !it.is_dir()))
         });
         if let Some(path) = originals.first() {
             out.note(format_args!(
@@ -255,8 +256,8 @@ impl Get {
     fn refuse_deleted_files(&self, record: &Record, inventory: &Inventory) -> Result<(), Refusal> {
         // The download reports a record that cannot be used.
         let deleted = record.deleted_since().unwrap_or_default();
-        let is_absent =
-            |path: &SharePath| self.dest.join(path.as_str()).symlink_metadata().is_err();
+        let places = Places::of(&self.dest);
+        let is_absent = |path: &SharePath| places.status(path).is_err();
         let paths =
             inventory.files.iter().map(|it| &it.0).chain(inventory.links.iter().map(|it| &it.0));
         let paths = Vec::from_iter(paths.filter(|it| deleted.contains(*it) && is_absent(it)));

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bases;
+mod disks;
 mod grants;
 mod guide;
 mod histories;

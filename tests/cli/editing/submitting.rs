@@ -173,6 +173,7 @@ fn an_edit_that_keeps_its_size_and_time_is_seen_and_so_are_two_folders_that_swap
     while file.metadata().is_ok_and(|it| (it.ctime(), it.ctime_nsec()) == fetched_at) {
         file.write_all_at(b"GGGG", 0).and_then(|()| file.set_modified(old)).unwrap();
     }
+    drop(file);
     assert_eq!(cluster.agent(1).ok("submit ana"), "submitted: 3 changed");
     assert_eq!([text(&cluster, "reel/a/v1/f"), text(&cluster, "reel/a/g")], ["2222", "GGGG"]);
 }

@@ -12,6 +12,7 @@ use countdown_model::{Refusal, Scope, SharePath};
 use countdown_publishing::Record;
 
 use super::plan::Change;
+use super::reading::Reader;
 use crate::unexpected;
 
 pub struct Asked {
@@ -48,13 +49,22 @@ pub fn compare(
     let is_on_the_way = |it: &Item| {
         it.kind == ItemKind::EmptyFolder && !scopes.iter().any(|scope| scope.covers(it.path.path()))
     };
-    let hash = |item: Item| {
+    let (nested, suspects): (Vec<_>, Vec<_>) =
+        suspects.into_iter().partition(|it| copy.is_in_another_copy(it));
+    let reader = Reader::new(Some(copy));
+    let hash = |mut item: Item| {
         if !copy.knows(item.path.path()) {
             require_allowed(&item.path)?;
         }
-        Ok::<_, Refusal>((Change::of(&item)?, item))
+        let change = Change::of(&item, &reader, false)?;
+        // A writer that has mapped the file may change it without a new date.
+        if change.action.content().is_some() && change.stamp.is_none() {
+            item.kind = ItemKind::File(None);
+        }
+        Ok::<_, Refusal>((change, item))
     };
-    let (mut changes, mut hashed, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut changes, mut hashed) = (Vec::new(), Vec::new());
+    let mut foreign = Vec::from_iter(nested.iter().map(|it| it.path.path().clone()));
     let mut equal = HashSet::new();
     for done in map_on_all_cores(suspects.into_iter().filter(|it| !is_on_the_way(it)), hash) {
         let (mut change, item) = done?;
@@ -73,7 +83,7 @@ pub fn compare(
             change.may_revert = copy.undoes_only_itself(path, content);
         }
         if matches!(standing, Standing::Edited | Standing::Put) || repeated.contains(path) {
-            if content.is_some_and(|it| copy.is_another_shares(path, it, &item.local)) {
+            if content.is_some_and(|it| copy.is_another_shares(it, &item.local)) {
                 foreign.push(path.clone());
                 continue;
             }
@@ -86,7 +96,7 @@ pub fn compare(
         // A file that may be the user's own stays so, until it is sent.
         if standing == Standing::Equal {
             equal.insert(path.clone());
-        } else {
+        } else if standing != Standing::Fetched || !copy.has_nothing_to_learn(&item) {
             hashed.push((item, change));
         }
     }
@@ -95,6 +105,10 @@ pub fn compare(
         "a `get` was cut off, so it is not known which version you have changed or deleted",
         "move any such file away, run `get --delete`, and redo your change",
     )?;
+    if !may_revert {
+        let gone = missing.iter().chain(&missing_folders);
+        require_disks(copy, changes.iter().map(|it| it.path.path()).chain(gone))?;
+    }
     require_own_work(copy, &changes, &missing, *may_revert)?;
     let shared = shared.filter(Record::has_been_shared);
     if let Some(shared) = &shared {
@@ -167,6 +181,19 @@ fn expect_what_was_shared(shared: &BTreeSet<SharePath>, changes: &mut [Change]) 
 
 fn unreadable(error: std::io::Error) -> Refusal {
     Refusal::LocalFault(format!("cannot read the folder's `{RECORD_FOLDER}`: {error}"))
+}
+
+/// Refuses the `differences` on a disk that has come or gone, and so taken some of the copy's files away.
+fn require_disks<'a>(
+    copy: &Fetched,
+    differences: impl Iterator<Item = &'a SharePath> + Clone,
+) -> Result<(), Refusal> {
+    let is_touched = |place: &&SharePath| differences.clone().any(|it| it.is_within(place));
+    ask(
+        copy.disks_in_doubt().iter().filter(is_touched),
+        "files are missing since a disk was mounted or unmounted",
+        "mount it as it was, or add --delete and --allow-revert if you mean to delete them",
+    )
 }
 
 /// Refuses the deletions that may be a backup's doing. A renamed file is no loss.

@@ -34,7 +34,7 @@ pub fn narrow(
     // With no work in it, a put is meant to go back. It must not succeed unless the share has its files.
     let has_work = standings.iter().any(|it| matches!(it, Standing::Edited | Standing::Put));
     // A folder with no fetched file in the writer's paths, such as a job's, is no copy of anything there.
-    let has_bases = !may_revert && copy.has_any_of(scope);
+    let has_bases = !may_revert && copy.has_any_of(scope, changes.iter().map(|it| it.path.path()));
     let mut narrowed = Narrowed::default();
     for (mut change, standing) in changes.into_iter().zip(standings) {
         let (path, writable) = (change.path.path(), require_writable(&change.path, scope));

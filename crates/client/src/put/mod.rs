@@ -4,13 +4,14 @@ mod comparing;
 mod conversation;
 mod edits;
 mod plan;
+mod reading;
+mod sources;
 mod submission;
 mod task;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_copies::{Candidate, Fetched};
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::delivery::{
     self, Action, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver,
@@ -20,12 +21,11 @@ use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, DeliveryName, Fate, Receiving, Rights};
-use countdown_model::{Backoff, CapId, Hash, Name, Outcome, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{Backoff, CapId, Hash, Name, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::{Connection, Group};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use self::edits::Narrowed;
 pub use self::plan::Change;
 pub use self::submission::{Edit, Submission, WorkingCopy};
 pub use self::task::{Delivered, Put};
@@ -78,19 +78,28 @@ impl Client {
         to: impl Into<Spelled>,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        let (Narrowed { sent, edits, unsent }, copy) =
-            self.plan_narrowed(cap, local, to.into(), options).await?;
-        let Some(copy) = copy else { return self.deliver(cap, sent, options).await };
-        let (known, sending) = (copy.clone(), edits.clone());
-        spawn_blocking(move || known.on_sending(&sending)).await.map_err(stopped)?;
+        self.put_all(cap, vec![(local.into(), to.into())], options).await
+    }
+
+    /// [`Self::put`] for several files or folders, each with its path in the share. They are one delivery.
+    pub async fn put_all(
+        &self,
+        cap: CapId,
+        sources: Vec<(PathBuf, Spelled)>,
+        options: Put<'_>,
+    ) -> Result<Delivered, Refusal> {
+        let mut plan = self.plan_sources(cap, sources, options).await?;
+        let (sent, plan) = (std::mem::take(&mut plan.sent), Arc::new(plan));
+        let own = plan.clone();
+        spawn_blocking(move || own.on_sending()).await.map_err(stopped)??;
         let (mut delivered, parts) = self.publish_parts(cap, sent, &options).await?;
         let tasks = parts.iter().flat_map(|it| &it.tasks);
         let deleted = tasks.filter(|it| it.change.action == Action::Delete).map(Task::path);
-        let deleted = Vec::from_iter(deleted.cloned());
-        spawn_blocking(move || copy.on_delivered(&edits, &deleted)).await.map_err(stopped)?;
+        let (own, deleted) = (plan.clone(), Vec::from_iter(deleted.cloned()));
+        spawn_blocking(move || own.on_delivered(&deleted)).await.map_err(stopped)?;
         self.await_parts(cap, parts, &options).await?;
-        delivered.left.retain(|it| !unsent.contains(it));
-        Ok(Delivered { unsent: unsent.len() as u64, ..delivered })
+        delivered.left.retain(|it| !plan.unsent.contains(it));
+        Ok(Delivered { unsent: plan.unsent.len() as u64, ..delivered })
     }
 
     /// What [`Self::put`] would send, but for the deletions of a trim. It hashes the files, and is free.
@@ -101,45 +110,7 @@ impl Client {
         to: impl Into<Spelled>,
         options: Put<'_>,
     ) -> Result<Vec<Change>, Refusal> {
-        Ok(self.plan_narrowed(cap, local, to.into(), options).await?.0.sent)
-    }
-
-    async fn plan_narrowed(
-        &self,
-        cap: CapId,
-        local: &Path,
-        to: Spelled,
-        options: Put<'_>,
-    ) -> Result<(Narrowed, Option<Arc<Fetched>>), Refusal> {
-        let (to, Terms { share, scope, .. }) = (target(local, to)?, self.write_terms(cap).await?);
-        let copy = self.copy_around(cap, local, to.path(), share).await?;
-        let (local, replace, trim) = (local.to_owned(), options.replace, options.trim.cloned());
-        let may_revert = options.may_revert;
-        let plan = move || {
-            let sent = plan::changes(&local, &to, &scope, replace, copy.as_deref())?;
-            let narrowed = match &copy {
-                Some(copy) => edits::narrow(sent, copy, &scope, (trim.as_ref(), may_revert))?,
-                None => Narrowed { sent, ..Narrowed::default() },
-            };
-            Ok((narrowed, copy))
-        };
-        spawn_blocking(plan).await.map_err(stopped)?
-    }
-
-    /// The downloaded copy of `share` in which `local` has the path `to`.
-    async fn copy_around(
-        &self,
-        cap: CapId,
-        local: &Path,
-        to: &SharePath,
-        share: ShareId,
-    ) -> Result<Option<Arc<Fetched>>, Refusal> {
-        let cache_dir = self.capability(cap).cache_dir().map(Path::to_owned);
-        let (local, to) = (local.to_owned(), to.clone());
-        let found = spawn_blocking(move || Candidate::around(&cache_dir?, &local, &to));
-        let Some(folder) = found.await.map_err(stopped)? else { return Ok(None) };
-        let share = (share, self.origin(share).await?);
-        spawn_blocking(move || folder.of(share).map(Arc::new)).await.map_err(stopped)
+        Ok(self.plan_sources(cap, vec![(local.into(), to.into())], options).await?.sent)
     }
 
     /// The changes that bring the file `local` to `to`, or the contents of the folder `local` into `to`.
@@ -153,7 +124,7 @@ impl Client {
     ) -> Result<Vec<Change>, Refusal> {
         let (to, scope) = (target(local, to.into())?, self.writable(cap).await?);
         let local = local.to_owned();
-        let plan = move || plan::changes(&local, &to, &scope, replace, None);
+        let plan = move || plan::changes(plan::find(&local, &to, &scope, None)?, replace, None);
         spawn_blocking(plan).await.map_err(stopped)?
     }
 

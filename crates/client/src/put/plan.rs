@@ -1,16 +1,18 @@
 //! Finds what a local file or folder holds, and where in the share each part goes.
 
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::{FileEntry, map_on_all_cores};
-use countdown_copies::{Fetched, Item, ItemKind};
+use countdown_content::map_on_all_cores;
+use countdown_copies::{Fetched, Item, ItemKind, is_never_shared};
 use countdown_model::delivery::{
-    Action, Content, Replace, Spelled, is_a_deleted_files_name, is_a_hidden_name, require_writable,
+    Action, Replace, Spelled, is_a_deleted_files_name, is_a_hidden_name, require_writable,
 };
-use countdown_model::{Refusal, Scope, SharePath, escape};
+use countdown_model::words::shown;
+use countdown_model::{Refusal, Scope, SharePath};
+
+use super::reading::{Reader, Stamp, changed, content_of, stamp, unreadable};
 
 /// What a delivery does at one path.
 #[derive(Clone, Debug)]
@@ -24,12 +26,9 @@ pub struct Change {
     pub moved_from: Option<SharePath>,
     /// Where a file's bytes are.
     pub(super) local: PathBuf,
-    /// That file's, from before it was hashed.
+    /// That file's, from before it was hashed. `None` if it had a writer.
     pub(super) stamp: Option<Stamp>,
 }
-
-/// Changes whenever a file's bytes do, and also with its times or links.
-pub(super) type Stamp = (u64, u64, [i64; 4]);
 
 impl Change {
     /// It costs a unit, and needs the right to replace the file.
@@ -46,24 +45,17 @@ impl Change {
     }
 
     /// It may replace nothing so far.
-    pub(super) fn of(Item { path, local, kind }: &Item) -> Result<Self, Refusal> {
-        if *kind == ItemKind::Other {
-            return Err(is_special(local));
-        }
-        Self::hashing(path.clone(), local.clone(), *kind != ItemKind::EmptyFolder, Replace::Nothing)
-    }
-
-    fn hashing(
-        path: Spelled,
-        local: PathBuf,
-        is_file: bool,
-        replace: Replace,
-    ) -> Result<Self, Refusal> {
-        let content =
-            is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
-        let (content, stamp) = content.unzip();
-        let action = content.map_or(Action::MakeFolder, Action::Write);
-        Ok(Self { path, action, replace, may_revert: false, moved_from: None, local, stamp })
+    pub(super) fn of(item: &Item, reader: &Reader, is_named: bool) -> Result<Self, Refusal> {
+        let (path, local) = (item.path.clone(), item.local.clone());
+        let (action, stamp) = match item.kind {
+            ItemKind::Other => return Err(is_special(&local)),
+            ItemKind::EmptyFolder => (Action::MakeFolder, None),
+            ItemKind::File(_) => {
+                let (content, stamp) = reader.read(path.path(), &local, is_named)?;
+                (Action::Write(content), stamp)
+            }
+        };
+        Ok(Self { action, local, stamp, ..Self::deletion(path, Replace::Nothing) })
     }
 
     /// The file or folder that it was planned from. Empty for a deletion.
@@ -77,32 +69,44 @@ impl Change {
         let read = || {
             let (file, mut piece) = (File::open(&self.local)?, vec![0; content.piece_at(offset)]);
             file.read_exact_at(&mut piece, offset)?;
-            let is_last = offset + piece.len() as u64 == content.size;
-            let is_in_doubt = is_last && self.stamp != Some(stamp(&file.metadata()?));
-            Ok((!is_in_doubt || content_of(&self.local)?.0.hash == content.hash).then_some(piece))
+            if offset + (piece.len() as u64) < content.size {
+                return Ok(Some(piece));
+            }
+            let status = file.metadata()?;
+            let is_same = self.stamp == Some(stamp(&status));
+            Ok((is_same || content_of(&file, &status)?.hash == content.hash).then_some(piece))
         };
         read().map_err(unreadable(&self.local))?.ok_or_else(|| changed(&self.local))
     }
 }
 
-/// Checks every name before it hashes any file. `local` itself may be a link, and nothing in it.
+/// Finds all that `source` brings to `to`, and checks the names. `source` itself may be a link, and nothing in it.
 /// Of a fetched `copy`, it leaves out the folders and links that it had, and does not check the names of its files.
-pub fn changes(
-    local: &Path,
+/// Each item comes with whether it is `source` itself.
+pub fn find(
+    source: &Path,
     to: &Spelled,
     scope: &Scope,
-    replace: Replace,
     copy: Option<&Fetched>,
-) -> Result<Vec<Change>, Refusal> {
-    let kind = fs::metadata(local).map_err(unreadable(local))?.file_type();
-    let (mut found, mut waiting) = (Vec::new(), vec![(local.to_owned(), to.clone(), kind)]);
+) -> Result<Vec<(Item, bool)>, Refusal> {
+    let kind = fs::metadata(source).map_err(unreadable(source))?.file_type();
+    let (mut found, mut waiting) = (Vec::new(), vec![(source.to_owned(), to.clone(), kind)]);
     while let Some((local, path, kind)) = waiting.pop() {
+        let is_named = local == source;
         if kind.is_dir() {
+            if !is_named && copy.is_some_and(|it| it.is_another_copy(path.path(), &local)) {
+                return Err(Refusal::BadInput(format!(
+                    "nothing was published, as `{}` was fetched from another share; move it away, or use \
+                     `submit`, which leaves it out",
+                    shown(&local)
+                )));
+            }
             let before = waiting.len();
             for entry in fs::read_dir(&local).map_err(unreadable(&local))? {
                 let entry = entry.map_err(unreadable(&local))?;
                 let name = entry.file_name();
-                if is_a_deleted_files_name(&name) || is_a_hidden_name(&name) {
+                let is_the_copys = copy.is_some() && is_never_shared(&name);
+                if is_the_copys || is_a_deleted_files_name(&name) || is_a_hidden_name(&name) {
                     continue;
                 }
                 let kind = entry.file_type().map_err(unreadable(&local))?;
@@ -124,16 +128,27 @@ pub fn changes(
         if !copy.is_some_and(|it| it.knows(path.path())) {
             require_writable(&path, scope)?;
         }
-        found.push((path, local, kind.is_file()));
+        let kind = if kind.is_file() { ItemKind::File(None) } else { ItemKind::EmptyFolder };
+        found.push((Item { path, local, kind }, is_named));
     }
-    found.sort_unstable();
-    if let Some([(path, ..), _]) =
-        found.windows(2).find(|pair| pair[0].0.path() == pair[1].0.path())
+    Ok(found)
+}
+
+/// Hashes what was [found](find).
+pub fn changes(
+    mut found: Vec<(Item, bool)>,
+    replace: Replace,
+    copy: Option<&Fetched>,
+) -> Result<Vec<Change>, Refusal> {
+    found.sort_unstable_by(|one, other| one.0.path.cmp(&other.0.path));
+    if let Some([(Item { path, .. }, _), _]) =
+        found.windows(2).find(|pair| pair[0].0.path.path() == pair[1].0.path.path())
     {
         let why = format!("two names for `{path}` differ only in Unicode form; rename one");
         return Err(Refusal::BadInput(why));
     }
-    let change = |(path, local, is_file)| Change::hashing(path, local, is_file, replace);
+    let reader = Reader::new(copy);
+    let change = |(item, is_named)| Ok(Change { replace, ..Change::of(&item, &reader, is_named)? });
     map_on_all_cores(found, change).into_iter().collect()
 }
 
@@ -145,51 +160,9 @@ pub fn within(folder: &Spelled, local: &Path) -> Result<Spelled, Refusal> {
     folder.join(name)
 }
 
-fn content_of(local: &Path) -> io::Result<(Content, Stamp)> {
-    let file = File::open(local)?;
-    let status = file.metadata()?;
-    let (size, executable) = (status.len(), status.permissions().mode() & 0o100 != 0);
-    let hash = FileEntry::of_file(&file, size)?.hash;
-    // A file in `/proc` states the size 0, and never changes its stamp.
-    if file.read_at(&mut [0], size)? > 0 {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    Ok((Content { size, hash, executable }, stamp(&status)))
-}
-
-fn stamp(status: &fs::Metadata) -> Stamp {
-    (
-        status.ino(),
-        status.len(),
-        [status.mtime(), status.mtime_nsec(), status.ctime(), status.ctime_nsec()],
-    )
-}
-
 fn is_special(local: &Path) -> Refusal {
     Refusal::BadInput(format!(
         "`{}` is a link or a special file; put a copy in its place",
         shown(local)
     ))
-}
-
-fn changed(local: &Path) -> Refusal {
-    let local = shown(local);
-    Refusal::BadInput(format!(
-        "`{local}` changed while it was sent, or misstates its size; put it again once it is finished, \
-         or put a copy"
-    ))
-}
-
-pub fn unreadable(local: &Path) -> impl Fn(io::Error) -> Refusal {
-    move |error| match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
-            Refusal::BadInput(format!("there is no `{}`; check its name", shown(local)))
-        }
-        io::ErrorKind::UnexpectedEof => changed(local),
-        _ => Refusal::LocalFault(format!("cannot read `{}`: {error}", shown(local))),
-    }
-}
-
-fn shown(local: &Path) -> String {
-    escape(&local.to_string_lossy()).into_owned()
 }

@@ -11,8 +11,9 @@ use std::time::SystemTime;
 use countdown_content::RECORD_FOLDER;
 use countdown_copies::{Candidate, Fetched, Item, ItemKind, Last, Sending};
 use countdown_model::delivery::{Action, Replace, Spelled, ToReceiver};
+use countdown_model::words::shown;
 use countdown_model::writing::DeliveryName;
-use countdown_model::{CapId, Outcome, Refusal, Scope, ShareId, SharePath, escape};
+use countdown_model::{CapId, Outcome, Refusal, Scope, ShareId, SharePath};
 use countdown_publishing::Record;
 use tokio::task::spawn_blocking;
 
@@ -202,7 +203,7 @@ impl Client {
         let look = move || {
             let survey = copy.survey(&within)?;
             let is_there = |it: &Spelled| {
-                top.join(it.text()).symlink_metadata().is_ok()
+                !copy.lacks(it.path())
                     || [&survey.missing, &survey.unfinished, &last]
                         .into_iter()
                         .flatten()
@@ -269,7 +270,11 @@ impl Client {
     ) -> Result<Delivered, Refusal> {
         let deleted = changes.iter().filter(|it| it.action == Action::Delete);
         let deleted = Vec::from_iter(deleted.map(|it| it.path.path().clone()));
-        let mut parts = self.stage_parts(cap, changes, &options).await?;
+        let (own, paths) =
+            (copy.clone(), Vec::from_iter(changes.iter().map(|it| it.path.path().clone())));
+        let synced =
+            async { spawn_blocking(move || own.sync(paths.iter())).await.map_err(stopped)? };
+        let (mut parts, ()) = tokio::try_join!(self.stage_parts(cap, changes, &options), synced)?;
         let name = |part: &mut Part| {
             let changes = part.tasks.iter().map(|it| (it.change.path.clone(), it.change.action));
             (
@@ -360,8 +365,4 @@ fn resolved(path: &Path) -> Option<PathBuf> {
     let mut there = path.ancestors().filter_map(|it| Some((it, it.canonicalize().ok()?)));
     let (above, real) = there.next()?;
     Some(path.strip_prefix(above).ok()?.iter().fold(real, |above, name| above.join(name)))
-}
-
-fn shown(local: &Path) -> String {
-    escape(&local.to_string_lossy()).into_owned()
 }

@@ -142,6 +142,12 @@ impl<'a> Writers<'a> {
         Self { watched, settle, lookout, began: Instant::now(), waiting_since }
     }
 
+    /// For files that someone hands in. None has to rest, so where the kernel cannot say, only a writer that is
+    /// seen holds a file back.
+    pub fn of_a_delivery() -> Self {
+        Self::new(None, Some(Duration::ZERO))
+    }
+
     /// The status of `file`, if it is finished now. The scan saw the stamp `scanned`.
     pub fn finished_now(
         &self,

@@ -1,11 +1,10 @@
 //! Brings a copy to a new version.
 
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Places};
 use countdown_model::{Refusal, Scope, SharePath};
 
 use super::opening::Purpose;
@@ -87,7 +86,7 @@ impl KeptCopy {
         version: &impl Remote,
         scopes: Scopes,
     ) -> Result<(), Refusal> {
-        let (record, top) = (self.record(version).await?, self.destination.clone());
+        let (record, top) = (self.record(version).await?, Places::of(&self.destination));
         let known = Known { folders: self.known.folders.clone(), ..Known::new(scopes.asked) };
         blocking(move || {
             let mut record = record.lock();
@@ -95,11 +94,7 @@ impl KeptCopy {
                 let place = Place::of(&path, false);
                 let was_a_folder = matches!(row.state, State::Folder | State::Leaving)
                     && record.claim(place, Mark::FOLDER, Identity::default()) >= Claim::Found;
-                let is_there = || {
-                    top.join(path.as_str())
-                        .symlink_metadata()
-                        .is_ok_and(|it| it.is_dir() == was_a_folder)
-                };
+                let is_there = || top.status(&path).is_ok_and(|it| it.is_dir() == was_a_folder);
                 if known.scope.covers(&path)
                     && scopes.held.covers(&path)
                     && known.lacks(&path, was_a_folder)
@@ -137,15 +132,14 @@ impl KeptCopy {
         stop: impl Future<Output = ()>,
     ) -> Result<(Visit, Progress), Refusal> {
         if self.is_for_editing && self.destination.exists() {
-            let (record, top) = (self.record(version).await?, self.destination.clone());
+            let (record, top) = (self.record(version).await?, Places::of(&self.destination));
             let held = version.terms().await?.scope;
             let narrow = move || {
                 let mut record = record.lock();
                 record.refresh();
-                let is_there =
-                    |path: &SharePath| top.join(path.as_str()).symlink_metadata().is_ok();
+                let is_there = |path: &SharePath| top.status(path).is_ok();
                 if record.is_new() && inventory.files.iter().any(|it| is_there(&it.0)) {
-                    record.doubt_all_in(&top, &held);
+                    record.doubt_all_in(top.top(), &held);
                 }
                 Ok(without_unchanged(inventory, &record, &top))
             };
@@ -233,7 +227,7 @@ impl KeptCopy {
 }
 
 /// Leaves out the files that are there, and of which the copy last had the same bytes and mode.
-fn without_unchanged(mut inventory: Inventory, record: &Record, top: &Path) -> Inventory {
+fn without_unchanged(mut inventory: Inventory, record: &Record, top: &Places) -> Inventory {
     let index = record.index().map(|it| it.read()).unwrap_or_default();
     inventory.files.retain(|(path, file)| {
         let (place, content) = (Place::of(path, false), Mark::file(file.hash).content());
@@ -244,7 +238,7 @@ fn without_unchanged(mut inventory: Inventory, record: &Record, top: &Path) -> I
                 && !record.is_arriving(place)
                 && record.marks_at(place).all(|(_, mark, _)| mark.content() == content)
                 && record.has(place.of_mode(), Mark::EXECUTABLE) == file.attributes.executable;
-        !(is_unchanged && top.join(path.as_str()).symlink_metadata().is_ok_and(|it| it.is_file()))
+        !(is_unchanged && top.status(path).is_ok_and(|it| it.is_file()))
     });
     inventory
 }

@@ -1,5 +1,6 @@
 //! Opens a record, and takes in what the records of other folders and shares say.
 
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -114,18 +115,32 @@ impl Record {
 
     /// What the records of other shares have of this folder, in memory.
     pub fn of_other_shares(&self) -> Self {
-        let mut others = Self::default();
-        let Some(Log { path: own, header, .. }) = &self.log else { return others };
-        let folder = |path: &Path| Some(path.file_name()?.to_str()?.split_once('-')?.0.to_owned());
-        let is_another =
-            |it: &PathBuf| folder(it) == folder(own) && it.file_stem() != own.file_stem();
+        let folder =
+            self.log.as_ref().and_then(|it| it.header.strip_prefix(MAGIC)?.strip_suffix(b"\0"));
+        let of_folder =
+            |it| self.of_other_shares_in(OsStr::from_bytes(it).as_ref(), self.identity).0;
+        folder.map(of_folder).unwrap_or_default()
+    }
+
+    /// The same of any canonical `folder`, and whether one of them is of the folder that has this `identity`.
+    pub fn of_other_shares_in(&self, folder: &Path, identity: Identity) -> (Self, bool) {
+        let (mut others, mut has_identity) = (Self::default(), false);
+        let Some(Log { path: own, .. }) = &self.log else { return (others, false) };
+        let bytes = folder.as_os_str().as_bytes();
+        let (start, end) = (format!("{}-", blake3::hash(bytes)), identity.to_hex());
+        let share = |path: &Path| Some(path.file_stem()?.to_str()?.split_once('-')?.1.to_owned());
+        let is_another = |it: &PathBuf| {
+            it.file_name().is_some_and(|it| it.as_bytes().starts_with(start.as_bytes()))
+                && share(it) != share(own)
+        };
         for path in all_beside(own).filter(is_another) {
-            let mut marks = Marks::default();
-            Log { path, header: header.clone(), read: None }.read_on(&mut marks, false).ok();
+            has_identity |= path.extension().is_some_and(|it| it == end.as_str());
+            let (header, mut marks) = ([MAGIC, bytes, b"\0"].concat(), Marks::default());
+            Log { path, header, read: None }.read_on(&mut marks, false).ok();
             for (place, mark) in marks.all.into_keys() {
                 others.marks.apply((ADD, place, mark));
             }
         }
-        others
+        (others, has_identity)
     }
 }

@@ -30,6 +30,11 @@ impl Place {
         Self::from_key(Mark::file(Hash(hash)).0)
     }
 
+    /// Where the record lists the disks that are mounted inside the copy.
+    pub fn of_disks() -> Self {
+        Self::from_key(Mark::file(Hash(blake3::derive_key("countdown copy disks", &[]))).0)
+    }
+
     /// Where the record has the contents that the copy has itself taken from this path in the share.
     pub fn of_own_past(self) -> Self {
         Self::from_key(Mark::file(Hash(blake3::derive_key("countdown copy past", &self.key()))).0)

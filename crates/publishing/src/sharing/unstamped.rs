@@ -8,11 +8,9 @@ use std::io;
 
 use countdown_content::Watched;
 use countdown_content::store::{Item, Scan, Tree};
+use countdown_host::writers;
 use countdown_model::{Scope, SharePath};
 use rayon::prelude::*;
-
-/// tmpfs, ramfs and hugetlbfs.
-const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 /// Takes its copy from each such file that was recognised, and has other bytes now.
 pub(super) fn forget_changed(
@@ -46,8 +44,7 @@ pub(super) fn stamps_every_write(tree: &Tree, file: &Item) -> bool {
 
 fn is_in_memory(tree: &Tree, file: &Item) -> bool {
     let above = file.on_disk().rsplit_once('/').map_or("", |(above, _)| above);
-    let disk = tree.entry(above).and_then(|it| Ok(rustix::fs::fstatfs(it)?));
-    disk.is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)))
+    tree.entry(above).is_ok_and(|it| writers::is_in_memory(&it))
 }
 
 fn is_intact(tree: &Tree, item: &Item) -> io::Result<bool> {
