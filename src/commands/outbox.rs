@@ -9,10 +9,11 @@ use anyhow::{Context as _, Result, bail};
 use countdown_client::{Client, Delivered};
 use countdown_model::delivery::{Spelled, require_writable};
 use countdown_model::query::CapState;
+use countdown_model::words::quoted;
 use countdown_model::{CapId, Refusal, Scope};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 
-use super::put::{Manner, quoted, send};
+use super::put::{Manner, send};
 use crate::context::Context;
 use crate::input::shown;
 use crate::output::Output;

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use countdown_client::{Client, Delivered, Edit};
 use countdown_model::delivery::{Replace, Spelled, require_short_message};
-use countdown_model::{CapId, Hash, Refusal, Scope, escape};
+use countdown_model::words::quoted;
+use countdown_model::{CapId, Hash, Refusal, Scope};
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -94,11 +95,6 @@ impl Manner {
         let message = self.take.message.iter().map(|it| format!(" --message {}", quoted(it)));
         flags.chain(trims).chain(message).collect()
     }
-}
-
-/// As one word for a shell.
-pub(super) fn quoted(text: &str) -> String {
-    format!("'{}'", escape(text).replace('\'', r"'\''"))
 }
 
 impl Put {

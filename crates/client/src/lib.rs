@@ -79,8 +79,8 @@ pub use client::Client;
 pub use commands::{Announcement, Revoked};
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use countdown_copies::{
-    Changes, Existing, Extras, Fetched, Inventory, Kept, KeptCopy, Progress, Shortfall, Updated,
-    has_attributes, set_attributes, timestamps, write_sparsely,
+    Changes, Existing, Extras, Fetched, Inventory, Kept, KeptCopy, OwnWork, Progress, Shortfall,
+    Updated, has_attributes, set_attributes, timestamps, write_sparsely,
 };
 pub use countdown_scheduler::Depth;
 pub use deletion::{Cleared, Deletion};

@@ -218,6 +218,9 @@ impl Guard {
             }
             Claim::Found => out.left.push(path),
             Claim::None if seen.is_held_open && for_real => self.still_open.lock().push(path),
+            Claim::None if for_real && !seen.is_folder && self.has_had_a_file(&path) => {
+                self.changes.lock().own_work.stranded.insert(path);
+            }
             Claim::Unlabelled if for_real && !self.spares(&path)? => {
                 self.take_away(folder, name, &path, Claim::Unlabelled)?;
                 let kept = &mut self.changes.lock().kept;

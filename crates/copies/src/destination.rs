@@ -286,7 +286,10 @@ impl Destination {
         before: Found,
     ) -> Result<Found, Refusal> {
         let stat = match statat(folder, self.spelled(path), AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => return Ok(Found::Nothing),
+            Err(Errno::NOENT) => {
+                self.guard.iter().for_each(|guard| guard.on_absent(path));
+                return Ok(Found::Nothing);
+            }
             stat => stat.map_err(|error| self.refusal(path, error.into()))?,
         };
         let (kind, other) =

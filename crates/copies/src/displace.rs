@@ -54,12 +54,16 @@ impl Guard {
         path: &SharePath,
         make: impl FnOnce(&str) -> Result<(), Errno>,
     ) -> io::Result<bool> {
-        let Some(permit) = self.later.permit(path)? else { return Ok(false) };
         let place = self.place(path);
+        let is_users = self.rules().overwrites
+            && self.see(folder, name.as_ref(), place)?.is_some_and(|it| it.claim == Claim::None);
+        let Some(permit) = self.later.permit(path)? else { return Ok(false) };
         let aside = Aside::new(folder, place)?;
         make(&aside.name)?;
         let replaced = if self.rules().overwrites {
-            renameat(folder, &aside.name, folder, name).map_err(io::Error::from)
+            renameat(folder, &aside.name, folder, name).map_err(io::Error::from).map(|()| {
+                self.changes.lock().own_work.overwritten.extend(is_users.then(|| path.clone()));
+            })
         } else {
             match renameat_with(folder, &aside.name, folder, name, RenameFlags::EXCHANGE) {
                 Ok(()) => {

@@ -152,6 +152,23 @@ impl Guard {
         self.record.lock().marks_at(self.place(path)).any(|it| it.1.has_content())
     }
 
+    /// Whether this very folder is known to have had a file or link at `path`.
+    pub fn has_had_a_file(&self, path: &SharePath) -> bool {
+        let (record, place) = (self.record.lock(), self.place(path));
+        let is_one =
+            |it: Mark| it.has_content() && it.claim(it, Identity::default()) >= Claim::Found;
+        record.marks_at(place).any(|it| is_one(it.1))
+            && !record.is_arriving(place)
+            && record.doubts_at(place).next().is_none()
+    }
+
+    /// Notes that the wanted `path` is free.
+    pub fn on_absent(&self, path: &SharePath) {
+        if self.has_had_a_file(path) {
+            self.changes.lock().own_work.brought_back.insert(path.clone());
+        }
+    }
+
     /// Whether the copy has had a folder at `path`.
     pub fn has_folder(&self, path: &SharePath) -> bool {
         self.record.lock().claim(self.place(path), Mark::FOLDER, Identity::default())

@@ -60,7 +60,7 @@ pub use inventory::Inventory;
 pub use item::{Item, ItemKind};
 pub use kept::{Extras, KeptCopy, Updated};
 pub use marks::Mark;
-pub use options::{Changes, Existing, Kept, Progress};
+pub use options::{Changes, Existing, Kept, OwnWork, Progress};
 pub use remote::{Folder, Remote};
 pub use sending::{Last, Sending};
 pub use shortfall::Shortfall;

@@ -1,5 +1,6 @@
 //! What the caller of a download chooses, and what it is told meanwhile.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -34,10 +35,22 @@ pub struct Changes {
     pub reset: Vec<String>,
     /// Files that would have been deleted or replaced, had the caller not spared them.
     pub spared: Vec<String>,
+    pub own_work: OwnWork,
     /// Why the record of what was written could not be saved.
     pub unrecorded: Option<String>,
     /// Why the base record could not be saved.
     pub base_failure: Option<String>,
+}
+
+/// The user's changes that a download has undone or stranded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwnWork {
+    /// Files that the user had made or changed.
+    pub overwritten: BTreeSet<SharePath>,
+    /// Files that the user had deleted or renamed.
+    pub brought_back: BTreeSet<SharePath>,
+    /// Files that the user has changed, and the version no longer has. They stay.
+    pub stranded: BTreeSet<SharePath>,
 }
 
 /// Something that was at `path`, and has been renamed.

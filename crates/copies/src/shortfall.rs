@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use countdown_content::Link;
+use countdown_model::words::quoted;
 use countdown_model::{Frames, Refusal, Scope, SharePath, escape};
 use rustix::fs::{OFlags, readlinkat};
 
@@ -50,9 +51,10 @@ impl Shortfall {
         if let Some(path) = self.in_the_way.first() {
             return Err(Refusal::BadInput(format!(
                 "`{path}`{} in the destination is not as the copy left it, or is open for writing, so it \
-                 stays; move it away, or add --replace to overwrite files, or --adopt if this is a \
-                 copy that was moved or has lost its record",
-                others(self.in_the_way.len())
+                 stays; move it away, or overwrite it with `--replace --path {}` and no other path, or \
+                 add --adopt if this is a copy that was moved or has lost its record",
+                others(self.in_the_way.len()),
+                quoted(path.as_str())
             )));
         }
         if let Some(path) = self.still_open.first() {

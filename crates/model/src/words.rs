@@ -33,6 +33,11 @@ pub fn some_of<'a>(paths: impl IntoIterator<Item = &'a SharePath>) -> String {
     }
 }
 
+/// As one word for a shell.
+pub fn quoted(text: &str) -> String {
+    format!("'{}'", escape(text).replace('\'', r"'\''"))
+}
+
 /// A local path, safe to print.
 pub fn shown(path: &Path) -> String {
     escape(&path.to_string_lossy()).into_owned()

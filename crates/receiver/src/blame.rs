@@ -2,6 +2,7 @@
 
 use countdown_model::Refusal;
 use countdown_model::delivery::Replace;
+use countdown_model::words::quoted;
 
 use crate::rules::Found;
 use crate::sender::{Overtaken, Sender};
@@ -16,7 +17,8 @@ impl Overtaken {
         } else if is_obstructed {
             return Refusal::BadInput(format!(
                 "a folder or a link is at `{path}`, or a file or a link is on the way there, and this does not \
-                 delete all of that; use another name, or move yours away and run `get --delete`"
+                 delete all of that; use another name, or move yours away and run `get --delete` with a \
+                 --path for just what is in the way"
             ));
         }
         let Ok(newest) = owner.hashes(share, vec![path.clone()]).await else { return refusal };
@@ -37,9 +39,16 @@ impl Overtaken {
             (_, Replace::Was(_) | Replace::WasFolder) => "changed",
             _ => "added",
         };
+        // A whole `get` would bring back what the writer has deleted or renamed elsewhere.
+        let catch_up = match found {
+            None => "`submit --delete` of just that path".into(),
+            Some(_) => {
+                format!("`get --delete --path {}` with no other path", quoted(path.as_str()))
+            }
+        };
         Refusal::BadInput(format!(
             "{who} has {did} `{path}` since this folder was fetched; move any file of yours away from \
-             there, run `get --delete`, and redo your change"
+             there, run {catch_up}, and redo your change"
         ))
     }
 }

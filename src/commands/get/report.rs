@@ -1,8 +1,9 @@
 //! What `get` tells its user about the copy.
 
 use anyhow::Result;
-use countdown_client::{KeptCopy, Progress, Updated};
+use countdown_client::{KeptCopy, OwnWork, Progress, Updated};
 use countdown_content::RECORD_FOLDER;
+use countdown_model::words::some_of;
 use countdown_model::{Refusal, escape};
 use indicatif::HumanBytes;
 
@@ -15,18 +16,20 @@ pub(super) fn complete(
     has_adopted: bool,
     out: Output,
 ) -> Result<Updated, Refusal> {
-    let (deleted, kept, spared, failure) = match &updated {
+    let (deleted, kept, spared, own_work, failure) = match &updated {
         Ok(done) => (
             done.deleted.clone(),
             done.kept.clone(),
             done.spared.clone(),
+            done.own_work.clone(),
             done.shortfall.check().err(),
         ),
         Err(refusal) => {
             let changes = copy.take_changes();
-            (changes.deleted, changes.kept, changes.spared, Some(refusal.clone()))
+            (changes.deleted, changes.kept, changes.spared, changes.own_work, Some(refusal.clone()))
         }
     };
+    note_own_work(&own_work, out);
     for kept in &kept {
         let (path, kept_as) = (escape(&kept.path), escape(&kept.kept_as));
         let whose = if kept.may_be_another_shares { "another share's" } else { "your own" };
@@ -88,6 +91,21 @@ pub(super) fn complete(
         ));
     }
     Ok(updated)
+}
+
+fn note_own_work(OwnWork { overwritten, brought_back, stranded }: &OwnWork, out: Output) {
+    for (paths, what) in [
+        (overwritten, "overwrote what was made or changed here"),
+        (brought_back, "brought back what was deleted or renamed here"),
+        (
+            stranded,
+            "left what was changed here, though the share has deleted it; delete or rename it",
+        ),
+    ] {
+        if !paths.is_empty() {
+            out.note(format_args!("{what}: {}", some_of(paths)));
+        }
+    }
 }
 
 pub(super) fn note_absent(item: &str, out: Output) {

@@ -1,5 +1,6 @@
 //! Edit capabilities, shares' names and `submit`.
 
+mod advice;
 mod backups;
 mod bases;
 mod disks;

@@ -103,7 +103,7 @@ pub fn compare(
     ask(
         unfinished.iter(),
         "a `get` was cut off, so it is not known which version you have changed or deleted",
-        "move any such file away, run `get --delete`, and redo your change",
+        "move any such file away, run `get --delete` with a --path for each, and redo your change",
     )?;
     if !may_revert {
         let gone = missing.iter().chain(&missing_folders);
@@ -121,7 +121,7 @@ pub fn compare(
         ask(
             unnoted.iter().filter(is_asked).filter(|it| copy.lacks(it)),
             "only `share` knows of a file that is now missing",
-            "run `share`, or `get --delete` to have it back if the share still has it",
+            "run `share`, or `get --delete` with its --path to have it back if the share still has it",
         )?;
         expect_what_was_shared(&unnoted, &mut changes);
     }
@@ -209,7 +209,7 @@ fn require_no_backup(
     ask(
         copy.lost_to_a_backup(deleted, &differing, equal).into_iter(),
         "this folder seems to have come back from a backup, which lacks others' later work",
-        "run `get --delete` to have that back, or add --delete and --allow-revert to delete it",
+        "run `get --delete` with a --path for each to have that back, or add --delete and --allow-revert to delete it",
     )
 }
 

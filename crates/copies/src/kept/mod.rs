@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 
 use crate::destination::Destination;
 use crate::known::Known;
-use crate::options::{Changes, FindSpared, Kept};
+use crate::options::{Changes, FindSpared, Kept, OwnWork};
 use crate::record::Record;
 use crate::shortfall::Shortfall;
 use crate::{Existing, Progress};
@@ -81,6 +81,8 @@ pub struct Updated {
     /// Files that stay as they were, as they are [spared](KeptCopy::sparing).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub spared: Vec<String>,
+    #[serde(skip)]
+    pub own_work: OwnWork,
     /// Why a [download](KeptCopy::download) could not record what it wrote. An update fails then.
     #[serde(skip)]
     pub unrecorded: Option<String>,
@@ -170,8 +172,17 @@ impl KeptCopy {
     }
 
     fn updated(&mut self, progress: Progress, shortfall: Shortfall) -> Updated {
-        let Changes { deleted, kept, left, untouched, reset, spared, unrecorded, base_failure } =
-            self.take_changes();
+        let Changes {
+            deleted,
+            kept,
+            left,
+            untouched,
+            reset,
+            spared,
+            own_work,
+            unrecorded,
+            base_failure,
+        } = self.take_changes();
         Updated {
             progress,
             deleted,
@@ -180,6 +191,7 @@ impl KeptCopy {
             untouched,
             reset,
             spared,
+            own_work,
             unrecorded,
             base_failure,
             shortfall,
