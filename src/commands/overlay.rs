@@ -7,15 +7,17 @@
 //! | An input that was opened for writing or linked to, and is unchanged | Dropped |
 //! | A folder in which a file came and went, such as a lock | Dropped |
 //! | A folder that declares itself a cache, where the job may not deliver | Dropped |
-//! | A mark that an input was deleted, or a new folder that hides inputs | A failure |
+//! | A mark that an input was deleted, or a new folder that hides inputs | A failure, but for a frame that is trimmed |
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail};
-use countdown_model::{Refusal, Scope};
+use countdown_content::Places;
+use countdown_model::{Refusal, Scope, SharePath};
 
 use crate::input::shown;
 
@@ -30,6 +32,8 @@ pub struct Layers {
     pub output: PathBuf,
     /// What the job may deliver.
     pub writable: Scope,
+    /// The frames that are deleted from the share if the job's folder lacks them.
+    pub trim: Option<Scope>,
 }
 
 impl OverlayWork {
@@ -49,11 +53,14 @@ impl Drop for OverlayWork {
 }
 
 impl Layers {
-    /// Leaves only the job's results in `output`, and then fails if the job has deleted an input.
-    pub fn keep_results(&self) -> Result<()> {
+    /// Leaves only the job's results in `output`, and then fails if the job has deleted an input. Gives the
+    /// frames of the trim that the job has left in its folder as input.
+    pub fn keep_results(&self) -> Result<Vec<SharePath>> {
         let mut deleted = Vec::new();
         let sorted = self.sort_out(Path::new(""), true, false, &mut deleted);
-        sorted.context("cannot tell the job's output from its input")?;
+        let shown_frames = sorted.and_then(|()| self.shown_frames());
+        let mut frames = shown_frames.context("cannot tell the job's output from its input")?;
+        deleted.retain(|it| !in_share(it).is_some_and(|it| frames.remove(&it)));
         if let Some(path) = deleted.iter().min() {
             bail!(Refusal::BadInput(format!(
                 "the job deleted its input `{}`, so nothing was delivered; have it leave that, or \
@@ -61,7 +68,27 @@ impl Layers {
                 shown(path)
             )));
         }
-        Ok(())
+        Ok(frames.into_iter().collect())
+    }
+
+    /// The frames of the trim that the input has and the output lacks, in the folders that have some output.
+    fn shown_frames(&self) -> io::Result<BTreeSet<SharePath>> {
+        let mut frames = BTreeSet::new();
+        let Some(trim) = &self.trim else { return Ok(frames) };
+        let output = Places::of(&self.output);
+        for folder in BTreeSet::from_iter(trim.frames().iter().map(|it| &it.folder)) {
+            let lower = self.input.join(output.spelling(folder));
+            if output.lacks(folder) || !about(&lower)?.is_some_and(|it| it.is_dir()) {
+                continue;
+            }
+            for entry in fs::read_dir(lower)? {
+                let entry = entry?;
+                let path = in_share(entry.path().strip_prefix(&self.input).unwrap_or(&self.input));
+                let is_a_file = !entry.file_type()?.is_dir();
+                frames.extend(path.filter(|it| is_a_file && trim.covers(it) && output.lacks(it)));
+            }
+        }
+        Ok(frames)
     }
 
     /// `folder` may have been `in_input`, and may lie in one that `hides` all that the input has there.
@@ -112,9 +139,12 @@ impl Layers {
     }
 
     fn is_outside(&self, path: &Path) -> bool {
-        let path = path.to_str().and_then(|it| it.parse().ok());
-        path.is_some_and(|it| !self.writable.reveals(&it))
+        in_share(path).is_some_and(|it| !self.writable.reveals(&it))
     }
+}
+
+fn in_share(path: &Path) -> Option<SharePath> {
+    path.to_str()?.parse().ok()
 }
 
 fn about(path: &Path) -> io::Result<Option<Metadata>> {

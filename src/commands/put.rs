@@ -8,7 +8,7 @@ use anyhow::Result;
 use countdown_client::{Client, Delivered, Edit};
 use countdown_model::delivery::{Replace, Spelled, require_short_message};
 use countdown_model::words::quoted;
-use countdown_model::{CapId, Hash, Refusal, Scope};
+use countdown_model::{CapId, Hash, Refusal, Scope, SharePath};
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -62,6 +62,9 @@ pub(super) struct Take {
     /// Delete the frames of this sequence that the delivery lacks: sh010/beauty.####.exr. Repeat for others
     #[arg(long, value_name = "SEQUENCE")]
     trim: Vec<Trim>,
+    /// The frames that a job's folder has shown as input, and that it has left there
+    #[arg(skip)]
+    pub spared: Vec<SharePath>,
     /// Keep this text with the version
     #[arg(long, short, value_name = "TEXT", value_parser = message, allow_hyphen_values = true)]
     message: Option<String>,
@@ -69,6 +72,12 @@ pub(super) struct Take {
 
 pub(super) fn message(text: &str) -> Result<String, Refusal> {
     require_short_message(text).map(|()| text.into())
+}
+
+impl Take {
+    pub fn trimmed(&self) -> Result<Option<Scope>, Refusal> {
+        trim::all_frames(&self.trim, &self.spared)
+    }
 }
 
 impl From<Take> for Manner {
@@ -91,7 +100,13 @@ impl Manner {
         ];
         let flags =
             flags.iter().filter(|(is_given, _)| *is_given).map(|(_, word)| word.to_string());
-        let trims = self.take.trim.iter().map(|it| format!(" --trim {}", quoted(&it.typed)));
+        // A `put` would delete the spared frames.
+        let trims = self
+            .take
+            .trim
+            .iter()
+            .filter(|_| self.take.spared.is_empty())
+            .map(|it| format!(" --trim {}", quoted(&it.typed)));
         let message = self.take.message.iter().map(|it| format!(" --message {}", quoted(it)));
         flags.chain(trims).chain(message).collect()
     }
@@ -105,7 +120,7 @@ impl Put {
         let fits = |scope: &Scope| sources.iter().all(|it| scope.reveals(it.1.path()));
         let cap = context.naming(&client).writer(&self.cap, fits).await?;
         if self.dry_run {
-            let trim = trim::all_frames(&self.manner.take.trim)?;
+            let trim = self.manner.take.trimmed()?;
             let options = countdown_client::Put {
                 replace,
                 may_revert: self.manner.allow_revert,
@@ -167,7 +182,7 @@ pub(super) async fn send(
     sources
         .iter()
         .try_for_each(|(local, to)| trim::require_delivered(&take.trim, local, to.path()))?;
-    let trim = trim::all_frames(&take.trim)?;
+    let trim = take.trimmed()?;
     let bar = out.progress("putting");
     let progress = |more, all| if all > 0 { bar.set_length(all) } else { bar.inc(more) };
     let options = countdown_client::Put {

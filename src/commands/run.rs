@@ -12,6 +12,7 @@ use countdown_client::BlockReader;
 use countdown_host::private_view::PrivateView;
 use countdown_model::Refusal;
 use countdown_model::delivery::Spelled;
+use countdown_model::words::some_of;
 use countdown_mount::{MountPoint, Readers, Refused};
 use rustix::fs::OFlags;
 use rustix::process::Signal;
@@ -101,8 +102,9 @@ impl Run {
         output: Option<Outbox>,
         signals: &mut Signals,
     ) -> Result<i32> {
+        let mut take = self.take.clone();
         let (status, refused) =
-            self.run_on_mount(context, blocks, output.as_ref(), signals).await?;
+            self.run_on_mount(context, blocks, output.as_ref(), &mut take, signals).await?;
         if let Some(note) = sought_outside(&refused) {
             context.out.note(note);
         }
@@ -118,7 +120,14 @@ impl Run {
             return Ok(code_of(signal));
         }
         let Some(mut output) = output else { return Ok(0) };
-        let (files, manner) = (Files::beneath(output.folder()), Manner::from(self.take.clone()));
+        if !take.spared.is_empty() {
+            context.out.note(format_args!(
+                "--trim spares what the job has left in its folder as input: {}; to trim those, have the \
+                 job delete them",
+                some_of(&take.spared)
+            ));
+        }
+        let (files, manner) = (Files::beneath(output.folder()), Manner::from(take));
         tokio::select! {
             delivered = output.deliver(&files, &manner) => {
                 context.out.note(describe(&delivered?));
@@ -129,14 +138,16 @@ impl Run {
     }
 
     /// Gives how the command ended, and what the mount had refused. The mount is gone by then.
+    /// It tells `take` which frames to spare.
     async fn run_on_mount(
         &self,
         context: &Context,
         blocks: BlockReader,
         output: Option<&Outbox>,
+        take: &mut Take,
         signals: &mut Signals,
     ) -> Result<(Result<ExitStatus>, Refused)> {
-        let mut temporary = None;
+        let (mut temporary, trim) = (None, take.trimmed()?);
         let dir = match self.at.as_ref().filter(|_| !self.private) {
             Some(dir) => dir,
             None => &temporary.insert(Temporary::new()?).0,
@@ -160,8 +171,9 @@ impl Run {
             && status.as_ref().is_ok_and(ExitStatus::success)
         {
             let (input, writable) = (point.path().into(), output.scope.clone());
-            let layers = Layers { input, output: output.folder().into(), writable };
-            status = spawn_blocking(move || layers.keep_results()).await?.and(status);
+            let layers = Layers { input, output: output.folder().into(), writable, trim };
+            let spared = spawn_blocking(move || layers.keep_results()).await?;
+            status = spared.map(|it| take.spared = it).and(status);
         }
 
         let refused = refusals()?;

@@ -1,6 +1,6 @@
 //! `--trim`: deletes the frames of an earlier take that a delivery does not have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -38,9 +38,24 @@ impl Trim {
     }
 }
 
-/// `None` if there are no `trims`.
-pub fn all_frames(trims: &[Trim]) -> Result<Option<Scope>, Refusal> {
-    let frames = Vec::from_iter(trims.iter().flat_map(|it| it.frames.frames()).cloned());
+/// The frames of the `trims` but for the `spared` ones. `None` if there are none.
+pub fn all_frames(trims: &[Trim], spared: &[SharePath]) -> Result<Option<Scope>, Refusal> {
+    let mut frames = Vec::new();
+    for range in trims.iter().flat_map(|it| it.frames.frames()) {
+        let beside = spared.iter().filter(|it| it.parent().as_ref() == Some(&range.folder));
+        let numbers = BTreeSet::from_iter(beside.filter_map(|it| range.number_of(it.name())));
+        let mut first = u64::from(range.first);
+        for end in numbers.into_iter().map(u64::from).chain([u64::from(range.last) + 1]) {
+            if first < end {
+                frames.push(Frames {
+                    first: first as u32,
+                    last: (end - 1) as u32,
+                    ..range.clone()
+                });
+            }
+            first = end + 1;
+        }
+    }
     (!frames.is_empty()).then(|| Scope::new(Vec::new(), frames)).transpose()
 }
 
@@ -125,6 +140,20 @@ mod tests {
         assert!(covers("r/b.####", "r/b.1001") && covers("r/b.####.eye2.exr", "r/b.1001.eye2.exr"));
         for bad in ["r", "", "r/b.1001.exr"] {
             assert!(bad.parse::<Trim>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_trim_covers_all_its_frames_but_the_spared() {
+        let frame = |number: u32| path(&format!("r/b.{number:04}.exr"));
+        for spared in [&[][..], &[1], &[2, 3, 7], &[9, 12], &[1, 2, 3, 4, 5, 6, 7, 8, 9]] {
+            let paths =
+                Vec::from_iter(spared.iter().copied().map(frame).chain([path("b.0005.exr")]));
+            let left = all_frames(&["r/b.####.exr@1-9".parse().unwrap()], &paths).unwrap();
+            for number in 0..14 {
+                let is_trimmed = (1..=9).contains(&number) && !spared.contains(&number);
+                assert_eq!(left.iter().any(|it| it.covers(&frame(number))), is_trimmed);
+            }
         }
     }
 

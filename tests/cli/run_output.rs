@@ -212,3 +212,27 @@ fn a_private_job_delivers_despite_locks_and_caches_but_never_drops_a_result_or_a
     }
     assert!(node.delivered("out/2").is_none());
 }
+
+#[test]
+fn a_private_job_trims_only_the_frames_that_its_folder_lacks() {
+    if !crate::run::has_namespaces() {
+        return;
+    }
+    let node = Node::new();
+    let writes = node.run.rsplit(' ').next().unwrap().to_owned();
+    let reads = node.cluster.admin().ok("grant reel --to agent-1 --reads 999 --follow");
+    let options = "--at show --private --trim out/f.#.exr";
+    let run = format!("{BINARY} --home homes/agent-1 run {reads} --output {writes} {options}");
+    let node = Node { run, ..node };
+    for (script, frames) in [
+        ("mkdir out; touch out/f.{1,2,3}.exr", "123"),
+        ("test -e out/f.3.exr && touch out/f.{4,5}.exr", "12345"),
+        ("rm out/f.{2,5}.exr; echo again > out/f.1.exr", "134"),
+        ("rm -r out; mkdir out; touch out/f.{3,6}.exr", "36"),
+    ] {
+        let ran = node.run("", script);
+        assert_eq!(ran.code, 0, "{script}: {ran:?}");
+        let there = ('1'..='6').filter(|it| node.delivered(&format!("out/f.{it}.exr")).is_some());
+        assert_eq!(String::from_iter(there), frames, "{script}");
+    }
+}

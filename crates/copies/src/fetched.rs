@@ -89,6 +89,12 @@ impl Candidate {
         let Self { cache_dir, top, folder, identity, ignores_case, keeps_modes } = self;
         let record = Record::open(&cache_dir, &folder, identity, share);
         record.all().next()?;
+        Some(Fetched::new(&top, record, ignores_case, keeps_modes))
+    }
+}
+
+impl Fetched {
+    fn new(top: &Path, record: Record, ignores_case: bool, keeps_modes: bool) -> Self {
         let record = Arc::new(Mutex::new(record));
         let rules = Rules {
             overwrites: false,
@@ -98,18 +104,28 @@ impl Candidate {
             ignores_case,
         };
         let guard = Guard::new(record.clone(), rules, Arc::default()).of_own_work();
-        Some(Fetched {
-            places: Places::of(&top),
-            record,
-            guard,
-            index: OnceLock::new(),
-            keeps_modes,
-            neighbours: Neighbours::default(),
-        })
+        let (places, index, neighbours) = (Places::of(top), OnceLock::new(), Neighbours::default());
+        Self { places, record, guard, index, keeps_modes, neighbours }
     }
-}
 
-impl Fetched {
+    /// Of this device's copies of `share`, the one that has had the most of these `files`, if any has had one.
+    /// Its folder may be gone, so ask it only what was [earlier](Self::earlier).
+    pub fn most_like(
+        cache_dir: &Path,
+        share: (ShareId, Origin),
+        files: &[(&SharePath, Content)],
+    ) -> Option<Self> {
+        let with_likeness = |(top, record): (PathBuf, Record)| {
+            let copy = Self::new(&top, record, false, true);
+            let has_had = |(path, it): &&(&SharePath, Content)| {
+                it.size > 0 && copy.has(path, Mark::file(it.hash))
+            };
+            (files.iter().filter(has_had).count(), copy)
+        };
+        let all = Record::all_of(cache_dir, share).map(with_likeness);
+        all.filter(|it| it.0 > 0).max_by_key(|it| it.0).map(|it| it.1)
+    }
+
     pub fn knows(&self, path: &SharePath) -> bool {
         !self.contents(path).is_empty()
     }
@@ -265,13 +281,14 @@ impl Fetched {
             && first.parse().is_ok_and(|first| self.knows(&first))
     }
 
-    /// Lets `edited` replace just what the copy had at `path`, and nothing if that is in doubt.
+    /// Lets `edited`, or with `None` a deletion, replace just what the copy had at `path`, and nobody's file if
+    /// that is in doubt.
     /// `None` if no download has looked there.
-    pub fn earlier(&self, path: &SharePath, edited: Content) -> Option<Replace> {
+    pub fn earlier(&self, path: &SharePath, edited: Option<Content>) -> Option<Replace> {
         match self.contents(path)[..] {
             [] => self.record.lock().may_have_covered(path).then_some(Replace::NewToCopy),
             [only] => Some(Replace::Was(self.base(path, only))),
-            _ => Some(Replace::If(edited.hash)),
+            _ => Some(edited.map_or(Replace::NewToCopy, |it| Replace::If(it.hash))),
         }
     }
 

@@ -61,6 +61,7 @@ pub use item::{Item, ItemKind};
 pub use kept::{Extras, KeptCopy, Updated};
 pub use marks::Mark;
 pub use options::{Changes, Existing, Kept, OwnWork, Progress};
+pub use record::has_copies_of;
 pub use remote::{Folder, Remote};
 pub use sending::{Last, Sending};
 pub use shortfall::Shortfall;

@@ -10,6 +10,7 @@ mod histories;
 mod kinds;
 mod names;
 mod owners;
+mod putting;
 mod submitting;
 
 use std::fs;

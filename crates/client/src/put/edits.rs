@@ -3,10 +3,17 @@
 use std::collections::HashSet;
 
 use countdown_copies::{Fetched, Standing};
-use countdown_model::delivery::{Content, Replace, require_writable};
+use countdown_model::delivery::{Action, Base, Content, Replace, require_writable};
 use countdown_model::{Refusal, Scope, SharePath};
 
 use super::plan::Change;
+
+/// What the caller of a `put` has chosen.
+pub struct Manner<'a> {
+    pub trim: Option<&'a Scope>,
+    /// Whether an old file is meant: it is the only one that was named, or the caller has said so.
+    pub may_go_back: bool,
+}
 
 #[derive(Default)]
 pub struct Narrowed {
@@ -16,12 +23,26 @@ pub struct Narrowed {
     pub unsent: HashSet<SharePath>,
 }
 
-/// Leaves out the files that are as a download wrote them, unless `trim` would then delete them.
+/// Lets a `change` that may replace anything replace only what `copy` last had at its path.
+pub fn with_base(mut change: Change, copy: Option<&Fetched>) -> Change {
+    if change.replace == Replace::Any
+        && change.action != Action::MakeFolder
+        && let Some(earlier) =
+            copy.and_then(|it| it.earlier(change.path.path(), change.action.content()))
+    {
+        change.replace = earlier;
+        // A file that was deleted and put back may be deleted again.
+        change.may_revert |= change.action == Action::Delete;
+    }
+    change
+}
+
+/// Leaves out the files that are as a download wrote them, unless a trim would then delete them.
 pub fn narrow(
     changes: Vec<Change>,
     copy: &Fetched,
     scope: &Scope,
-    (trim, may_revert): (Option<&Scope>, bool),
+    Manner { trim, may_go_back }: Manner,
 ) -> Result<Narrowed, Refusal> {
     let standing = |change: &Change| match change.action.content() {
         // Whoever states a hash has chosen what to replace.
@@ -31,10 +52,8 @@ pub fn narrow(
         _ => Standing::Edited,
     };
     let standings = Vec::from_iter(changes.iter().map(standing));
-    // With no work in it, a put is meant to go back. It must not succeed unless the share has its files.
+    // With no work in it, a put must not succeed unless the share has its files.
     let has_work = standings.iter().any(|it| matches!(it, Standing::Edited | Standing::Put));
-    // A folder with no fetched file in the writer's paths, such as a job's, is no copy of anything there.
-    let has_bases = !may_revert && copy.has_any_of(scope, changes.iter().map(|it| it.path.path()));
     let mut narrowed = Narrowed::default();
     for (mut change, standing) in changes.into_iter().zip(standings) {
         let (path, writable) = (change.path.path(), require_writable(&change.path, scope));
@@ -51,8 +70,9 @@ pub fn narrow(
                 narrowed.edits.push((path.clone(), content));
             }
             change.may_revert = copy.undoes_only_itself(path, content);
-            if change.replace == Replace::Any && has_bases {
-                change.replace = copy.earlier(path, content).unwrap_or(Replace::Any);
+            // A file that the user has not touched passes only as a repeat.
+            if standing == Standing::Fetched && !may_go_back {
+                change.replace = Replace::Was(Base::of(copy.as_meant(path, content)));
             }
         }
         narrowed.sent.push(change);

@@ -12,6 +12,7 @@ mod task;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use countdown_copies::Fetched;
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::delivery::{
     self, Action, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver,
@@ -61,8 +62,8 @@ impl Patience {
 
 /// How far to take a [`Part`].
 enum Goal<'a> {
-    /// The changes for other receivers go to these.
-    Stage(&'a mut Vec<Task>),
+    /// The changes for other receivers go to these. A trim takes its bases from the copy.
+    Stage(&'a mut Vec<Task>, Option<&'a Fetched>),
     Commit(&'a mut Delivered),
 }
 
@@ -92,7 +93,8 @@ impl Client {
         let (sent, plan) = (std::mem::take(&mut plan.sent), Arc::new(plan));
         let own = plan.clone();
         spawn_blocking(move || own.on_sending()).await.map_err(stopped)??;
-        let (mut delivered, parts) = self.publish_parts(cap, sent, &options).await?;
+        let (mut delivered, parts) =
+            self.publish_parts(cap, sent, plan.bases.as_deref(), &options).await?;
         let tasks = parts.iter().flat_map(|it| &it.tasks);
         let deleted = tasks.filter(|it| it.change.action == Action::Delete).map(Task::path);
         let (own, deleted) = (plan.clone(), Vec::from_iter(deleted.cloned()));
@@ -138,7 +140,7 @@ impl Client {
         changes: Vec<Change>,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
-        let (delivered, parts) = self.publish_parts(cap, changes, &options).await?;
+        let (delivered, parts) = self.publish_parts(cap, changes, None, &options).await?;
         self.await_parts(cap, parts, &options).await?;
         Ok(delivered)
     }
@@ -147,9 +149,10 @@ impl Client {
         &self,
         cap: CapId,
         changes: Vec<Change>,
+        bases: Option<&Fetched>,
         options: &Put<'_>,
     ) -> Result<(Delivered, Vec<Part>), Refusal> {
-        let mut parts = self.stage_parts(cap, changes, options).await?;
+        let mut parts = self.stage_parts(cap, changes, bases, options).await?;
         // It is committed only once the others are.
         if let Some(last) = parts.last_mut() {
             last.name = options.name;
@@ -166,6 +169,7 @@ impl Client {
         &self,
         cap: CapId,
         changes: Vec<Change>,
+        bases: Option<&Fetched>,
         options: &Put<'_>,
     ) -> Result<Vec<Part>, Refusal> {
         let (mut rest, mut parts) = (tasks_of(changes, options)?, Vec::new());
@@ -178,7 +182,7 @@ impl Client {
                 is_in_doubt: false,
                 name: None,
             };
-            let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest), options).await;
+            let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest, bases), options).await;
             staged.map_err(|it| unpublished(it, false, false))?;
             parts.push(part);
         }
@@ -352,7 +356,7 @@ impl Client {
                 let routes = self.receivers(cap).await?;
                 let first = routes.mirrors.into_iter().find(|it| it.scope.covers(tasks[0].path()));
                 let Mirror { endpoint, scope, .. } = first.ok_or(Refusal::NoPeer)?;
-                if let Goal::Stage(others) = goal {
+                if let Goal::Stage(others, _) = goal {
                     others.extend(tasks.extract_if(.., |it| !scope.covers(it.path())));
                 }
                 tasks.iter_mut().for_each(|it| it.is_ready = false);
@@ -362,7 +366,7 @@ impl Client {
         };
         conversation::stage(&mut connection, tasks, options).await?;
         match goal {
-            Goal::Stage(_) => add_deletions(&mut connection, tasks, options).await?,
+            Goal::Stage(_, bases) => add_deletions(&mut connection, tasks, *bases, options).await?,
             Goal::Commit(delivered) => {
                 let committed = commit(&mut connection, (tasks, *name), options, delivered).await;
                 *is_in_doubt |=
@@ -427,6 +431,7 @@ fn tasks_of(mut changes: Vec<Change>, options: &Put) -> Result<Vec<Task>, Refusa
 async fn add_deletions(
     connection: &mut Connection,
     tasks: &mut Vec<Task>,
+    bases: Option<&Fetched>,
     options: &Put<'_>,
 ) -> Result<(), Setback> {
     let Some(trim) = options.trim else { return Ok(()) };
@@ -437,7 +442,8 @@ async fn add_deletions(
         if left.is_empty() {
             return Ok(());
         }
-        tasks.extend(left.iter().map(|path| Task::of(Change::deletion(path, options.replace))));
+        let deletion = |path| edits::with_base(Change::deletion(path, options.replace), bases);
+        tasks.extend(left.iter().map(deletion).map(Task::of));
         conversation::stage(connection, tasks, options).await?;
     }
 }

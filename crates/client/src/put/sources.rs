@@ -2,20 +2,22 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use countdown_copies::{Candidate, Fetched};
-use countdown_model::delivery::{Content, Spelled};
+use countdown_copies::{Candidate, Fetched, has_copies_of};
+use countdown_model::delivery::{Content, Replace, Spelled};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, SharePath};
 use tokio::task::spawn_blocking;
 
-use super::edits::{self, Narrowed};
+use super::edits::{self, Manner, Narrowed};
 use super::plan::{self, Change};
 use super::target;
 use super::task::{Put, stopped};
 use crate::Client;
 
 type Sources = Vec<(PathBuf, Spelled)>;
+type Edits = Vec<(SharePath, Content)>;
 
 #[derive(Default)]
 pub struct Plan {
@@ -23,7 +25,9 @@ pub struct Plan {
     /// The files that are as a download wrote them.
     pub unsent: HashSet<SharePath>,
     /// Each copy, with those of its sent files that differ from what it last had.
-    copies: Vec<(Fetched, Vec<(SharePath, Content)>)>,
+    copies: Vec<(Arc<Fetched>, Edits)>,
+    /// The copy that says which frames a trim may delete.
+    pub bases: Option<Arc<Fetched>>,
 }
 
 impl Plan {
@@ -50,32 +54,60 @@ impl Client {
     ) -> Result<Plan, Refusal> {
         let Terms { share, scope, .. } = self.write_terms(cap).await?;
         let cache_dir = self.capability(cap).cache_dir().map(Path::to_owned);
-        let group = move || by_copy(cache_dir.as_deref(), sources);
-        let groups = spawn_blocking(group).await.map_err(stopped)??;
-        let origin = match groups.iter().any(|it| it.0.is_some()) {
-            true => Some(self.origin(share).await?),
+        let Put { replace, may_revert, .. } = options;
+        let (cache, trim) = (cache_dir.clone(), options.trim.cloned());
+        let look = move || {
+            let is_one_file = matches!(&sources[..], [(only, _)] if only.is_file());
+            let groups = by_copy(cache.as_deref(), sources)?;
+            // A folder that has no record may have been copied from one that has.
+            let may_be_copied = (replace == Replace::Any && !may_revert && !is_one_file)
+                && groups.iter().any(|it| it.0.is_none())
+                && cache.is_some_and(|it| has_copies_of(&it, share));
+            Ok::<_, Refusal>((groups, is_one_file, may_be_copied))
+        };
+        let (groups, is_one_file, may_be_copied) =
+            spawn_blocking(look).await.map_err(stopped)??;
+        // A job's output may equal fetched frames by chance, so that is asked only of an editor.
+        let may_be_copied = may_be_copied && self.show(cap).await?.other_half.is_some();
+        let share = match may_be_copied || groups.iter().any(|it| it.0.is_some()) {
+            true => Some((share, self.origin(share).await?)),
             false => None,
         };
-        let (replace, trim, may_revert) =
-            (options.replace, options.trim.cloned(), options.may_revert);
         let plan = move || {
             let mut all = Plan::default();
             for (candidate, sources) in groups {
-                let copy = candidate.zip(origin).and_then(|(it, origin)| it.of((share, origin)));
+                let copy = candidate.zip(share).and_then(|(it, share)| it.of(share)).map(Arc::new);
                 let mut found = Vec::new();
                 for (local, to) in &sources {
-                    found.extend(plan::find(local, to, &scope, copy.as_ref())?);
+                    found.extend(plan::find(local, to, &scope, copy.as_deref())?);
                 }
-                let changes = plan::changes(found, replace, copy.as_ref())?;
-                let Some(copy) = copy else {
-                    all.sent.extend(changes);
-                    continue;
+                let mut changes = plan::changes(found, replace, copy.as_deref())?;
+                let bases = if let Some(copy) = copy {
+                    // A folder with no fetched file in the writer's paths, such as a job's, is no copy of
+                    // anything there.
+                    let has_bases = !may_revert
+                        && copy.has_any_of(&scope, changes.iter().map(|it| it.path.path()));
+                    let manner =
+                        Manner { trim: trim.as_ref(), may_go_back: may_revert || is_one_file };
+                    let Narrowed { sent, edits, unsent } =
+                        edits::narrow(changes, &copy, &scope, manner)?;
+                    changes = sent;
+                    all.unsent.extend(unsent);
+                    all.copies.push((copy.clone(), edits));
+                    has_bases.then_some(copy)
+                } else if let (true, Some(cache_dir), Some(share)) =
+                    (may_be_copied, &cache_dir, share)
+                {
+                    let files = changes
+                        .iter()
+                        .filter_map(|it| Some((it.path.path(), it.action.content()?)));
+                    Fetched::most_like(cache_dir, share, &Vec::from_iter(files)).map(Arc::new)
+                } else {
+                    None
                 };
-                let Narrowed { sent, edits, unsent } =
-                    edits::narrow(changes, &copy, &scope, (trim.as_ref(), may_revert))?;
-                all.sent.extend(sent);
-                all.unsent.extend(unsent);
-                all.copies.push((copy, edits));
+                all.sent
+                    .extend(changes.into_iter().map(|it| edits::with_base(it, bases.as_deref())));
+                all.bases = all.bases.or(bases);
             }
             Ok(all)
         };
@@ -100,6 +132,8 @@ fn by_copy(
             candidate => groups.push((candidate, sources)),
         }
     }
-    groups.push((None, others));
+    if !others.is_empty() {
+        groups.push((None, others));
+    }
     Ok(groups)
 }

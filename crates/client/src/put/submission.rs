@@ -274,7 +274,8 @@ impl Client {
             (copy.clone(), Vec::from_iter(changes.iter().map(|it| it.path.path().clone())));
         let synced =
             async { spawn_blocking(move || own.sync(paths.iter())).await.map_err(stopped)? };
-        let (mut parts, ()) = tokio::try_join!(self.stage_parts(cap, changes, &options), synced)?;
+        let (mut parts, ()) =
+            tokio::try_join!(self.stage_parts(cap, changes, None, &options), synced)?;
         let name = |part: &mut Part| {
             let changes = part.tasks.iter().map(|it| (it.change.path.clone(), it.change.action));
             (

@@ -55,11 +55,25 @@ pub(crate) fn recorded_shares(cache_dir: &Path, folder: &Path) -> BTreeSet<Share
     cache_dir.join("copies").read_dir().into_iter().flatten().flatten().filter_map(share).collect()
 }
 
+/// The records of the shares that have this number, with the last that was written at the end.
+pub(super) fn records_of(cache_dir: &Path, share: ShareId) -> Vec<PathBuf> {
+    let (all, share) =
+        (cache_dir.join("copies").read_dir().into_iter().flatten(), share.to_string());
+    let is_its =
+        |it: &fs::DirEntry| it.file_name().to_string_lossy().split('-').nth(1) == Some(&share);
+    by_date(all.flatten().filter(is_its).map(|it| it.path()))
+}
+
+/// Whether this device may have downloaded some of `share`.
+pub fn has_copies_of(cache_dir: &Path, share: ShareId) -> bool {
+    !records_of(cache_dir, share).is_empty()
+}
+
 pub(super) fn sending_beside(record: &Path) -> Option<PathBuf> {
     Some(record.parent()?.parent()?.join(SUBMISSIONS).join(record.file_name()?))
 }
 
-fn folder_of(record: &Path) -> Option<PathBuf> {
+pub(super) fn folder_of(record: &Path) -> Option<PathBuf> {
     Some(std::ffi::OsStr::from_bytes(header_of(record)?.strip_prefix(MAGIC)?).into())
 }
 
@@ -76,9 +90,12 @@ pub(super) fn all_beside(record: &Path) -> impl Iterator<Item = PathBuf> + use<>
 
 /// The records of the same share and path as `record`, with the last that was written at the end.
 pub(super) fn turns(record: &Path) -> Vec<PathBuf> {
-    let same = all_beside(record).filter(|path| path.file_stem() == record.file_stem());
+    by_date(all_beside(record).filter(|path| path.file_stem() == record.file_stem()))
+}
+
+fn by_date(records: impl Iterator<Item = PathBuf>) -> Vec<PathBuf> {
     let mut dated =
-        Vec::from_iter(same.map(|it| (it.metadata().and_then(|it| it.modified()).ok(), it)));
+        Vec::from_iter(records.map(|it| (it.metadata().and_then(|it| it.modified()).ok(), it)));
     dated.sort();
     dated.into_iter().map(|(_, path)| path).collect()
 }

@@ -8,7 +8,7 @@ use countdown_host::deep;
 use countdown_model::{Origin, ShareId};
 
 use super::Record;
-use super::folder::{MAGIC, all_beside, header_of, turns};
+use super::folder::{MAGIC, all_beside, folder_of, header_of, records_of, turns};
 use super::log::{ADD, Log, Marks};
 use super::place::Place;
 use crate::marks::{Identity, Mark};
@@ -45,6 +45,22 @@ impl Record {
         record.log = Some(log(path));
         record.refresh();
         record
+    }
+
+    /// Every record of `share`, with the path of its folder.
+    pub fn all_of(
+        cache_dir: &Path,
+        (share, origin): (ShareId, Origin),
+    ) -> impl Iterator<Item = (PathBuf, Self)> {
+        let open = move |path: PathBuf| {
+            path.file_stem()?.to_str()?.strip_suffix(&format!("-{}", origin.group))?;
+            let (folder, header) = (folder_of(&path)?, [header_of(&path)?, vec![0]].concat());
+            let mut record =
+                Self { log: Some(Log { path, header, read: None }), ..Self::default() };
+            record.refresh();
+            Some((folder, record))
+        };
+        records_of(cache_dir, share).into_iter().filter_map(open)
     }
 
     /// A backup may also hold files that the earlier folder has since deleted and forgotten.

@@ -22,6 +22,7 @@ use std::path::{Path, PathBuf};
 use countdown_host::deep;
 use countdown_model::{Refusal, Scope, SharePath, escape};
 
+pub use self::folder::has_copies_of;
 use self::folder::sending_beside;
 pub(crate) use self::folder::{SUBMISSIONS, recorded_folder, recorded_shares};
 use self::log::{ADD, DROP, Log, Marks, Row};
