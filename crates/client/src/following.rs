@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
 use countdown_model::limits::FOLLOWED_VERSIONS;
+use countdown_model::query::Breadth;
 use countdown_model::{GroupId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use futures::future::BoxFuture;
@@ -130,6 +131,17 @@ impl Capability {
             return std::future::pending().await;
         };
         feed.versions.after(number).await?;
+        Ok(self.newest(feed))
+    }
+
+    /// A handle that is fixed to a version which has all that was published before this call. [`Self::fixed`] gives
+    /// the last that this device has heard of. A pinned capability gives itself. Free.
+    pub async fn very_newest(&self) -> Result<Self, Refusal> {
+        self.follows().await?;
+        let Some(feed) = self.feed() else { return self.fixed().await };
+        let (group, top) = (self.group(), SharePath::root());
+        let routes = crate::drawing::routes(group, feed.versions.cap(), &top, Breadth::All).await?;
+        routes.named.into_iter().for_each(|named| feed.versions.learn(named));
         Ok(self.newest(feed))
     }
 

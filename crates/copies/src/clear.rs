@@ -42,6 +42,9 @@ impl Guard {
     /// Whether what `folder` has under `name`, if anything, may give way to the share's `path`.
     /// A folder that holds anything of the user's never does.
     pub fn may_replace(&self, folder: &OwnedFd, name: &str, path: &SharePath) -> io::Result<bool> {
+        if self.passes_over(path) {
+            return Ok(false);
+        }
         let takes_files = self.rules().overwrites || self.rules().adopts;
         let least =
             if self.rules().is_shared && !takes_files { Claim::Written } else { Claim::Found };
@@ -135,6 +138,7 @@ impl Guard {
             let claim = if let (Some((name, path)), Some(folder)) = (next.take(), &open) {
                 match self.see(folder, &name, self.place(&path))? {
                     None => Claim::Written,
+                    Some(_) if self.passes_over(&path) => Claim::None,
                     Some(seen) if seen.is_folder && seen.claim > Claim::None => {
                         open = enter(folder, &name)?;
                         let (waiting, least) = match &open {

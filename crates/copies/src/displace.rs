@@ -15,7 +15,7 @@ use super::guard::{Guard, child_of};
 use super::marks::{Claim, Key};
 use super::options::Kept;
 use super::record::Place;
-use super::working::{WORKING_PREFIX, names_in, open_in, rename_if_free};
+use super::working::{WORKING_PREFIX, look, names_in, open_in, rename_if_free};
 
 const ASIDE: &str = ".aside";
 /// Leaves room for the rest of a kept name, where names have at most 255 bytes.
@@ -44,6 +44,29 @@ pub(super) fn aside_for(name: &OsStr) -> Option<Place> {
     Some(Place::from_key(Key::try_from(hex::decode(middle.split_once('-')?.0).ok()?).ok()?))
 }
 
+/// Gives `name` a free name beside `path`, and returns that one's path. Nothing publishes one that `is_hidden`.
+fn rename_beside(
+    folder: &OwnedFd,
+    name: &OsStr,
+    path: &SharePath,
+    is_hidden: bool,
+) -> io::Result<String> {
+    let stem = &path.name()[..path.name().floor_char_boundary(MAX_KEPT_STEM)];
+    let above = &path.as_str()[..path.as_str().len() - path.name().len()];
+    let mut number = 0_u64;
+    loop {
+        number += 1;
+        let kept = match is_hidden {
+            true => format!("{KEPT_PREFIX}{number}.{stem}"),
+            false => format!("{stem}.kept-{number}"),
+        };
+        match rename_if_free(folder, name, kept.as_ref()) {
+            Err(Errno::EXIST) => {}
+            renamed => return Ok(renamed.map(|()| format!("{above}{kept}"))?),
+        }
+    }
+}
+
 impl Guard {
     /// Gives `name` to what `make` puts under the name that it is told, in place of a file or link.
     /// Gives false if that one is from a later version, and stays.
@@ -55,12 +78,13 @@ impl Guard {
         make: impl FnOnce(&str) -> Result<(), Errno>,
     ) -> io::Result<bool> {
         let place = self.place(path);
-        let is_users = self.rules().overwrites
-            && self.see(folder, name.as_ref(), place)?.is_some_and(|it| it.claim == Claim::None);
+        let overwrites = self.rules().overwrites;
+        let seen = if overwrites { self.see(folder, name.as_ref(), place)? } else { None };
+        let is_users = seen.is_some_and(|it| it.claim == Claim::None);
         let Some(permit) = self.later.permit(path)? else { return Ok(false) };
         let aside = Aside::new(folder, place)?;
         make(&aside.name)?;
-        let replaced = if self.rules().overwrites {
+        let replaced = if overwrites && !seen.is_some_and(|it| self.is_unmirrored(place, it)) {
             renameat(folder, &aside.name, folder, name).map_err(io::Error::from).map(|()| {
                 self.changes.lock().own_work.overwritten.extend(is_users.then(|| path.clone()));
             })
@@ -68,7 +92,9 @@ impl Guard {
             match renameat_with(folder, &aside.name, folder, name, RenameFlags::EXCHANGE) {
                 Ok(()) => {
                     drop(permit);
-                    return self.dispose(folder, aside.name.as_ref(), place, path).map(|()| true);
+                    return self
+                        .dispose(folder, aside.name.as_ref(), place, path, Some(name))
+                        .map(|()| true);
                 }
                 // The name is free again, or the file system cannot exchange two.
                 Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => {
@@ -103,7 +129,8 @@ impl Guard {
         match seen {
             Ok(None) => {}
             Ok(Some(seen)) if seen.claim == Claim::Written && !seen.is_folder => {
-                unlinkat(folder, hidden, AtFlags::empty())?;
+                let may_be_last = self.is_unmirrored(place, seen) && !self.has_placed(seen);
+                self.delete_or_shelve(folder, hidden, path, may_be_last)?;
                 self.on_deleted(place, seen);
             }
             Ok(Some(seen)) if seen.claim >= movable && !seen.is_folder => {
@@ -121,23 +148,7 @@ impl Guard {
 
     /// Gives `name`, which was at `path`, another name beside that, and reports it.
     pub fn keep(&self, folder: &OwnedFd, name: &OsStr, path: &SharePath) -> io::Result<()> {
-        let stem = &path.name()[..path.name().floor_char_boundary(MAX_KEPT_STEM)];
-        for number in 1.. {
-            let kept = match self.later.may_publish() {
-                true => format!("{KEPT_PREFIX}{number}.{stem}"),
-                false => format!("{stem}.kept-{number}"),
-            };
-            match rename_if_free(folder, name, kept.as_ref()) {
-                Err(Errno::EXIST) => continue,
-                renamed => renamed?,
-            }
-            let above = &path.as_str()[..path.as_str().len() - path.name().len()];
-            let (path, kept_as) = (path.as_str().into(), format!("{above}{kept}"));
-            let kept = Kept { path, kept_as, may_be_another_shares: false };
-            self.changes.lock().kept.push(kept);
-            break;
-        }
-        Ok(())
+        rename_beside(folder, name, path, self.later.may_publish()).map(|it| self.on_kept(path, it))
     }
 
     /// Deals with what killed downloads have left aside in the folder `path`, which has `names`.
@@ -158,7 +169,7 @@ impl Guard {
         for (name, place) in asides {
             let was = beside.iter().find(|it| self.place(it).key() == place.key()).cloned();
             let Some(was) = was.or_else(|| child_of(path, "file".as_ref())) else { continue };
-            match self.dispose(folder, name.as_ref(), place, &was) {
+            match self.dispose(folder, name.as_ref(), place, &was, None) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 disposed => disposed?,
             }
@@ -181,28 +192,61 @@ impl Guard {
         }
         let named = rename_if_free(folder, new.as_ref(), name.as_ref());
         if named.is_ok() || rename_if_free(folder, old.name.as_ref(), name.as_ref()).is_err() {
-            self.dispose(folder, old.name.as_ref(), place, path)?;
+            self.dispose(folder, old.name.as_ref(), place, path, Some(name))?;
         }
         Ok(named?)
     }
 
-    /// Deletes what was moved `aside` from `path` if the copy wrote it, and otherwise keeps it.
+    /// Deletes what was moved `aside` from `path` if the copy wrote it, and otherwise keeps it. The
+    /// `successor` is the name of what has taken its place, if that is known.
     fn dispose(
         &self,
         folder: &OwnedFd,
         aside: &OsStr,
         place: Place,
         path: &SharePath,
+        successor: Option<&str>,
     ) -> io::Result<()> {
+        let date = |name| Some(look(folder, name).ok()??).map(|it| (it.st_mtime, it.st_mtime_nsec));
         match self.see_afresh(folder, aside, place) {
             Ok(None) => Ok(()),
             Ok(Some(seen)) if seen.claim == Claim::Written && !seen.is_folder => {
-                unlinkat(folder, aside, AtFlags::empty())?;
+                let may_be_last = self.is_unmirrored(place, seen)
+                    && successor.is_none_or(|it| {
+                        self.goes_back(place, seen, date(it.as_ref()) < date(aside))
+                    });
+                self.delete_or_shelve(folder, aside, path, may_be_last)?;
                 self.on_replaced(place, seen);
                 Ok(())
             }
             _ => self.keep(folder, aside, path),
         }
+    }
+
+    /// For a file that the copy wrote, and has moved `aside` from `path`. It stays if it `may_be_last`.
+    fn delete_or_shelve(
+        &self,
+        folder: &OwnedFd,
+        aside: &OsStr,
+        path: &SharePath,
+        may_be_last: bool,
+    ) -> io::Result<()> {
+        if !may_be_last {
+            return Ok(unlinkat(folder, aside, AtFlags::empty())?);
+        }
+        // The top may be on another disk.
+        let kept_as = match self.shelf.as_ref().and_then(|it| it.take(folder, aside, path).ok()) {
+            Some(shelved) => shelved,
+            None => rename_beside(folder, aside, path, true)?,
+        };
+        self.changes.lock().own_work.shelved.insert(path.clone());
+        self.on_kept(path, kept_as);
+        Ok(())
+    }
+
+    fn on_kept(&self, path: &SharePath, kept_as: String) {
+        let kept = Kept { path: path.as_str().into(), kept_as, may_be_another_shares: false };
+        self.changes.lock().kept.push(kept);
     }
 }
 

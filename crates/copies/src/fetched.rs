@@ -442,6 +442,11 @@ impl Fetched {
         self.places.status(path).is_err()
     }
 
+    /// Where the folder has `path`, if that is a file.
+    pub fn file_at(&self, path: &SharePath) -> Option<PathBuf> {
+        self.places.status(path).is_ok_and(|it| it.is_file()).then(|| self.places.find(path))
+    }
+
     pub fn has_index(&self) -> bool {
         self.record.lock().index().is_some_and(|it| it.exists())
     }

@@ -22,6 +22,7 @@ use super::later::LaterCheck;
 use super::marks::{Claim, Identity, Key, Mark, is_another_users};
 use super::options::{Changes, FindSpared};
 use super::record::{Place, Record};
+use super::shelf::Shelf;
 use super::turns::Turns;
 use super::working::{look, open_in};
 
@@ -34,6 +35,8 @@ pub(super) struct Guard {
     rules: Rules,
     /// The record's clock when the download began.
     began: u64,
+    /// The same when its version was chosen. What the copy has delivered since may be later work.
+    chosen: u64,
     /// See [`Row::since`].
     since: Option<Moment>,
     /// A file is looked at twice before it is displaced, and this saves hashing it again.
@@ -46,6 +49,11 @@ pub(super) struct Guard {
     spared: Option<(FindSpared, OnceLock<io::Result<HashSet<Key>>>)>,
     pub turns: Turns,
     pub later: LaterCheck,
+    pub shelf: Option<Shelf>,
+    /// The names that stay as they are, as the copy has delivered them since the version was chosen.
+    pub passed_over: Mutex<Vec<SharePath>>,
+    /// The contents that were in place when the first submitted file was about to be deleted.
+    arrived: OnceLock<HashSet<[u8; 10]>>,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
     /// How each of those files and links looked then.
@@ -99,6 +107,7 @@ impl Guard {
             record,
             rules,
             began,
+            chosen: began,
             since: Some(Moment::now()),
             hashed,
             written,
@@ -106,6 +115,9 @@ impl Guard {
             spared,
             turns,
             later: LaterCheck::default(),
+            shelf: None,
+            passed_over: Mutex::default(),
+            arrived: OnceLock::new(),
             placed,
             stamped: Mutex::default(),
             unsettled: Mutex::default(),
@@ -120,6 +132,41 @@ impl Guard {
     /// For one that notes the user's own work, and downloads nothing.
     pub fn of_own_work(self) -> Self {
         Self { since: None, ..self }
+    }
+
+    /// For a version that was chosen when the record's clock read `then`.
+    pub fn chosen_at(self, then: Option<u64>) -> Self {
+        Self { chosen: then.unwrap_or(self.began), ..self }
+    }
+
+    /// Whether `path` must stay as it is, since the copy has delivered it after the version was chosen.
+    pub fn passes_over(&self, path: &SharePath) -> bool {
+        let mut record = self.record.lock();
+        let is_later = record.refresh() > self.chosen
+            && record.has_delivered_since(self.place(path), self.chosen);
+        self.passed_over.lock().extend(is_later.then(|| path.clone()));
+        is_later
+    }
+
+    /// Whether what was `seen` is a submitted file that no mirror is known to have.
+    pub fn is_unmirrored(&self, place: Place, seen: Seen) -> bool {
+        seen.claim == Claim::Written
+            && seen.mark.is_some_and(|it| self.record.lock().is_unmirrored(place, it))
+    }
+
+    /// Whether this download has put the bytes that were `seen` at some name.
+    pub fn has_placed(&self, seen: Seen) -> bool {
+        let arrived = || self.placed.lock().iter().map(|it| it.1.content()).collect();
+        seen.mark.is_some_and(|it| self.arrived.get_or_init(arrived).contains(&it.content()))
+    }
+
+    /// Whether other bytes arrive in place of those that were `seen`, and are no later work: the copy has itself
+    /// replaced them, or their file `is_older`.
+    pub fn goes_back(&self, place: Place, seen: Seen, is_older: bool) -> bool {
+        let record = self.record.lock();
+        let is_other = |it: &Mark| seen.mark.is_none_or(|own| own.content() != it.content());
+        let mut others = record.marks_at(place).map(|it| it.1).filter(is_other);
+        others.any(|it| is_older || record.has(place.of_own_past(), it.past()))
     }
 
     pub fn sparing(self, find: Option<FindSpared>) -> Self {
@@ -351,9 +398,13 @@ impl Guard {
 
     /// Drops the marks of what is gone. The folders must be synced, or a power cut could bring it back.
     pub fn settle(&self) -> Result<(), Refusal> {
+        let mut record = self.record.lock();
+        if record.refresh() > self.chosen {
+            self.placed.lock().retain(|it| !record.has_delivered_since(it.0, self.chosen));
+        }
+        drop(record);
         self.update_index();
         let mut record = self.record.lock();
-        record.refresh();
         self.gone.lock().drain(..).for_each(|(place, mark)| record.remove(place, mark));
         let written = self.written.lock();
         for (place, mark) in self.placed.lock().drain(..) {

@@ -122,6 +122,16 @@ impl Mark {
         self.with(b"past")
     }
 
+    /// At a path's place for submissions: the copy has last submitted this content there.
+    pub(crate) fn submitted(self) -> Self {
+        self.with(b"submitted")
+    }
+
+    /// At the same place: the mirrors have confirmed it.
+    pub(crate) fn mirrored(self) -> Self {
+        self.with(b"mirrored")
+    }
+
     pub fn listed(self) -> Self {
         self.with(b"listed")
     }

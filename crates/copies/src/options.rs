@@ -51,6 +51,8 @@ pub struct OwnWork {
     pub brought_back: BTreeSet<SharePath>,
     /// Files that the user has changed, and the version no longer has. They stay.
     pub stranded: BTreeSet<SharePath>,
+    /// Submitted files that the share has gone back on. They are among the [kept](Changes::kept).
+    pub shelved: BTreeSet<SharePath>,
 }
 
 /// Something that was at `path`, and has been renamed.

@@ -3,6 +3,7 @@
 //! It is synced before the commit, under the names that the group will know it by. Whatever uses the copy next
 //! first asks the group about those, so the record never rests on a guess at what the share has taken.
 
+use std::collections::HashSet;
 use std::fs::{File, TryLockError};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
@@ -106,7 +107,16 @@ impl Sending {
         has_repeats: bool,
     ) -> Result<(), Refusal> {
         let overtaken = sent.iter().filter(|_| has_repeats).map(|it| it.0.clone());
-        self.copy.on_submitted(items, deleted, &Vec::from_iter(overtaken))?;
+        // A download may have replaced or deleted a file that was only hashed.
+        self.copy.record.lock().refresh();
+        let sent_paths = HashSet::<_>::from_iter(sent.iter().map(|it| &it.0));
+        let is_current = |(item, content): &&(Item, Option<Content>)| {
+            let path = item.path.path();
+            sent_paths.contains(path) || content.is_some_and(|it| self.copy.may_have_had(path, it))
+        };
+        let items = Vec::from_iter(items.iter().filter(is_current).cloned());
+        self.copy.on_unmirrored(&sent);
+        self.copy.on_submitted(&items, deleted, &Vec::from_iter(overtaken))?;
         // If this fails, `share` takes the changes for another's, and asks.
         self.shared.iter().for_each(|it| _ = it.note_submitted(&sent));
         Ok(())

@@ -162,7 +162,12 @@ impl Get {
         asked: &Selection,
     ) -> Result<(Capability, KeptCopy, Inventory)> {
         let capability = context.naming(client).reader_of(&self.cap, asked.scope.as_ref()).await?;
-        let capability = capability.fixed().await?;
+        let (mut copy, updates) = (self.copy(asked.scope.clone()), self.delete || self.watch);
+        let displaces = updates || self.replace || self.adopt;
+        let capability = match displaces && copy.before_choosing(&capability).await? {
+            true => capability.very_newest().await?,
+            false => capability.fixed().await?,
+        };
         if self.watch && capability.version().is_none() {
             let why = "this capability is pinned to one version, so --watch would see no other; ask for one that is granted with --follow";
             bail!(Refusal::BadInput(why.into()));
@@ -173,14 +178,14 @@ impl Get {
         if self.delete || self.watch || self.adopt {
             self.refuse_shared_folder(context, &capability).await?;
         }
-        if self.replace || self.delete || self.watch || self.adopt {
-            self.copy(asked.scope.clone()).recognise(&capability).await?;
+        if displaces {
+            copy.recognise(&capability).await?;
         } else {
-            self.copy(asked.scope.clone()).recall_modes(&capability).await?;
+            copy.recall_modes(&capability).await?;
         }
         let scope = Contents::Listed(capability.clone()).resolve(asked).await?;
         let listing = context.out.waiting("listing");
-        let copy = self.copy(scope.clone());
+        let copy = copy.of_scope(scope.clone());
         // A watch waits for a granted path to come back, but one that was typed may be a mistake.
         let needs_paths = !self.watch || asked.scope.is_some();
         let (inventory, base, _) = tokio::try_join!(
@@ -197,7 +202,7 @@ impl Get {
                 &inventory,
             )?;
         }
-        let updates = (self.delete || self.watch) && !self.replace && !self.adopt;
+        let updates = updates && !self.replace && !self.adopt;
         let is_for_editing = updates && base.is_none() && capability.edits().await?;
         let mut copy = copy.recording(base).for_editing(is_for_editing);
         if (self.delete || self.watch || self.adopt) && !self.replace {

@@ -1,7 +1,7 @@
 //! What `get` tells its user about the copy.
 
 use anyhow::Result;
-use countdown_client::{KeptCopy, OwnWork, Progress, Updated};
+use countdown_client::{Kept, KeptCopy, OwnWork, Progress, Updated};
 use countdown_content::RECORD_FOLDER;
 use countdown_model::words::some_of;
 use countdown_model::{Refusal, escape};
@@ -30,7 +30,16 @@ pub(super) fn complete(
         }
     };
     note_own_work(&own_work, out);
-    for kept in &kept {
+    let is_shelved = |it: &&Kept| own_work.shelved.contains(it.path.as_str());
+    if let Some(first) = kept.iter().find(is_shelved) {
+        out.note(format_args!(
+            "the share no longer has what you submitted at {}, and no mirror is known to have it, so it is \
+             kept, as in `{}`; move it back and submit it if it was lost, or else delete it",
+            some_of(&own_work.shelved),
+            escape(&first.kept_as)
+        ));
+    }
+    for kept in kept.iter().filter(|it| !is_shelved(it)) {
         let (path, kept_as) = (escape(&kept.path), escape(&kept.kept_as));
         let whose = if kept.may_be_another_shares { "another share's" } else { "your own" };
         out.note(format_args!("`{path}` may have been {whose}, so it is kept as `{kept_as}`"));
@@ -93,7 +102,7 @@ pub(super) fn complete(
     Ok(updated)
 }
 
-fn note_own_work(OwnWork { overwritten, brought_back, stranded }: &OwnWork, out: Output) {
+fn note_own_work(OwnWork { overwritten, brought_back, stranded, .. }: &OwnWork, out: Output) {
     for (paths, what) in [
         (overwritten, "overwrote what was made or changed here"),
         (brought_back, "brought back what was deleted or renamed here"),

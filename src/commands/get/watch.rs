@@ -32,9 +32,18 @@ pub(super) async fn keep_current(
 ) -> Result<()> {
     let (stop, mut backoff, mut absent) = (stop.shared(), RETRY, Vec::new());
     loop {
-        let number = version.version().unwrap_or_default();
         let adopts = copy.is_adopting();
-        let updated = copy.update(&version, downloading(out), stop.clone()).await;
+        let update = async {
+            if copy.before_choosing(&version).await? {
+                version = tokio::select! {
+                    () = stop.clone() => version.clone(),
+                    newest = version.very_newest() => newest?,
+                };
+            }
+            copy.update(&version, downloading(out), stop.clone()).await
+        };
+        let updated = update.await;
+        let number = version.version().unwrap_or_default();
         let retry = match complete(updated, &mut copy, adopts, out) {
             Err(_) if stop.peek().is_some() => return Ok(()),
             Err(refusal) if refusal.outcome() == Outcome::Denied => bail!(refusal),
@@ -51,7 +60,7 @@ pub(super) async fn keep_current(
                 out.result(&value, format_args!("version {number}: {}", summary(&updated)))?;
                 absent = updated.shortfall.absent;
                 backoff.reset();
-                None
+                copy.has_passed_over().then_some(Duration::ZERO)
             }
             Err(refusal) => {
                 out.note(format_args!("version {number} is not complete yet: {refusal}"));

@@ -12,7 +12,7 @@ use crate::slow_disk::preloaded;
 use crate::true_copies::shell;
 
 /// `line` on `agent-1`. When it first syncs a file that is arriving, `script` runs.
-fn interrupted(cluster: &Cluster, line: &str, script: &str) -> Command {
+pub(crate) fn interrupted(cluster: &Cluster, line: &str, script: &str) -> Command {
     let body = format!(
         r#"int system(const char *), sprintf(char *, const char *, ...);
         char *strstr(const char *, const char *), link[64], name[4096] = {{0}};

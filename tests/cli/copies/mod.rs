@@ -1,6 +1,6 @@
 //! A copy never costs its user a file, and `get` succeeds only with a true one.
 
-mod disks;
+pub(crate) mod disks;
 mod lost_files;
 mod random;
 mod readers;

@@ -11,6 +11,7 @@ mod kinds;
 mod names;
 mod owners;
 mod putting;
+mod submitted;
 mod submitting;
 
 use std::fs;

@@ -22,8 +22,6 @@ pub struct Asked {
     pub scopes: Vec<Scope>,
     /// The user has said that differences which may stem from an old copy are meant.
     pub may_revert: bool,
-    /// Files to send even if they are unchanged.
-    pub repeated: HashSet<SharePath>,
 }
 
 pub struct Compared {
@@ -40,7 +38,7 @@ pub fn compare(
     copy: &Fetched,
     shared: Option<Record>,
     Survey { suspects, missing, mut missing_folders, mut unfinished }: Survey,
-    Asked { within, scopes, may_revert, repeated }: &Asked,
+    Asked { within, scopes, may_revert }: &Asked,
 ) -> Result<Compared, Refusal> {
     let require_allowed = |path: &Spelled| {
         let scope = scopes.iter().find(|it| it.covers(path.path())).or(scopes.first());
@@ -82,7 +80,7 @@ pub fn compare(
             change.action = Action::Write(content);
             change.may_revert = copy.undoes_only_itself(path, content);
         }
-        if matches!(standing, Standing::Edited | Standing::Put) || repeated.contains(path) {
+        if matches!(standing, Standing::Edited | Standing::Put) {
             if content.is_some_and(|it| copy.is_another_shares(it, &item.local)) {
                 foreign.push(path.clone());
                 continue;

@@ -8,19 +8,17 @@ mod reading;
 mod sources;
 mod submission;
 mod task;
+mod waiting;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_copies::Fetched;
 use countdown_model::command::{Command, Done, Issue};
-use countdown_model::delivery::{
-    self, Action, FRAME_BYTES, FromReceiver, Replace, Spelled, ToReceiver,
-};
+use countdown_model::delivery::{self, Action, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
-use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, DeliveryName, Fate, Receiving, Rights};
 use countdown_model::{Backoff, CapId, Hash, Name, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::{Connection, Group};
@@ -45,6 +43,12 @@ struct Part {
     /// Whether a commit has had no clear answer.
     is_in_doubt: bool,
     name: Option<DeliveryName>,
+}
+
+impl Part {
+    fn of(tasks: Vec<Task>) -> Self {
+        Self { tasks, connection: None, receives: None, is_in_doubt: false, name: None }
+    }
 }
 
 /// For how long setbacks are borne.
@@ -175,13 +179,7 @@ impl Client {
         let (mut rest, mut parts) = (tasks_of(changes, options)?, Vec::new());
         options.progress.inspect(|tell| tell(0, rest.iter().map(Task::size).sum()));
         while !rest.is_empty() {
-            let mut part = Part {
-                tasks: std::mem::take(&mut rest),
-                connection: None,
-                receives: None,
-                is_in_doubt: false,
-                name: None,
-            };
+            let mut part = Part::of(std::mem::take(&mut rest));
             let staged = self.pursue(cap, &mut part, Goal::Stage(&mut rest, bases), options).await;
             staged.map_err(|it| unpublished(it, false, false))?;
             parts.push(part);
@@ -204,52 +202,6 @@ impl Client {
             committed.map_err(|it| unpublished(it, earlier > 0, part.is_in_doubt))?;
         }
         Ok(delivered)
-    }
-
-    async fn await_parts(
-        &self,
-        cap: CapId,
-        parts: Vec<Part>,
-        options: &Put<'_>,
-    ) -> Result<(), Refusal> {
-        for part in parts.into_iter().filter(|_| options.waits_for_mirrors) {
-            self.await_mirrors(cap, part).await?;
-        }
-        Ok(())
-    }
-
-    /// A receiver answers only a connection that has delivered. So after a restart, the first file is repeated
-    /// for a unit, in a way that cannot replace a later one.
-    async fn await_mirrors(&self, cap: CapId, mut part: Part) -> Result<(), Refusal> {
-        let file = |it: &Task| {
-            it.change
-                .action
-                .content()
-                .map(|of| AwaitedFile::new(it.path().clone(), of.size, of.hash))
-        };
-        let files = Vec::from_iter(part.tasks.iter().filter_map(file));
-        part.tasks.retain(|it| file(it).is_some());
-        part.tasks.truncate(1);
-        let mut pages = files.chunks(FRAME_BYTES / AwaitedFile::MAX_BYTES).peekable();
-        let lost =
-            "it is published, but the receiver was lost before the mirrors had it; put it again";
-        while let (Some(page), Some(connection)) = (pages.peek(), &mut part.connection) {
-            let request = ToReceiver::AwaitMirrors { id: 0, files: page.to_vec() };
-            match conversation::ask(connection, request).await {
-                Ok(_) => _ = pages.next(),
-                Err(Setback::Refused(refusal)) if refusal != Refusal::NoPeer => {
-                    return Err(refusal);
-                }
-                Err(_) => {
-                    (part.connection, part.tasks[0].change.replace) =
-                        (None, Replace::If(files[0].hash));
-                    let goal = Goal::Commit(&mut Delivered::default());
-                    let repeated = self.pursue(cap, &mut part, goal, &Put::default()).await;
-                    repeated.map_err(|_| Refusal::Unavailable(lost.into()))?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The paths of a write capability. Free.

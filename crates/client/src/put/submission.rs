@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 use super::comparing::{Asked, Compared, ask, compare};
 use super::plan::Change;
 use super::task::{Delivered, Put, Setback, stopped};
-use super::{Part, conversation, settle_delivery};
+use super::{Part, conversation, settle_delivery, waiting};
 use crate::Client;
 
 /// So many fit a frame to a receiver, however long they are.
@@ -47,6 +47,8 @@ pub struct Submission {
     changes: Vec<Change>,
     /// The files that were hashed, changed or not.
     hashed: Vec<(Item, Change)>,
+    /// Files that were submitted before, and that no mirror has confirmed, by the capability that has them.
+    unmirrored: Vec<(CapId, Vec<Change>)>,
     /// The new names that the share excludes.
     pub excluded: Vec<SharePath>,
     /// The files that were fetched there from another share. Its readers may be other people.
@@ -236,18 +238,23 @@ impl Client {
         survey.suspects.retain(|it| !excluded.contains(it.path.path()));
         let scopes = Vec::from_iter(writers.iter().map(|it| it.1.clone()));
         let has_finished_the_last = !last.is_empty();
-        // Only a connection that has delivered can wait for the mirrors.
-        let repeated = if options.waits_for_mirrors { last } else { Vec::new() };
-        let asked = Asked {
-            within: named,
-            scopes,
-            may_revert: options.may_revert,
-            repeated: repeated.into_iter().collect(),
-        };
+        let asked = Asked { within: named.clone(), scopes, may_revert: options.may_revert };
         let own = copy.clone();
         let compare = move || compare(&own, base, survey, &asked);
         let Compared { changes, hashed, foreign } =
             spawn_blocking(compare).await.map_err(stopped)??;
+        let mut unmirrored = Vec::new();
+        if options.waits_for_mirrors {
+            let (own, writers) = (copy.clone(), writers.to_vec());
+            let sent = HashSet::<_>::from_iter(changes.iter().map(|it| it.path.path().clone()));
+            // A colleague may have replaced an earlier file, which must not fail the wait for new work.
+            let find = move || {
+                let mut paths = if sent.is_empty() { own.unmirrored() } else { last };
+                paths.retain(|it| !sent.contains(it) && named.iter().any(|top| it.is_within(top)));
+                waiting::repeats(&own, paths, &writers)
+            };
+            unmirrored = spawn_blocking(find).await.map_err(stopped)??;
+        }
         Ok(Submission {
             lacks_names: !copy.has_index(),
             copy,
@@ -256,6 +263,7 @@ impl Client {
             has_finished_the_last,
             changes,
             hashed,
+            unmirrored,
             excluded: excluded.into_iter().collect(),
             foreign,
         })
@@ -265,7 +273,7 @@ impl Client {
     pub async fn submit(
         &self,
         cap: CapId,
-        Submission { copy, sending, is_whole, changes, hashed, .. }: Submission,
+        Submission { copy, sending, is_whole, changes, hashed, unmirrored, .. }: Submission,
         options: Put<'_>,
     ) -> Result<Delivered, Refusal> {
         let deleted = changes.iter().filter(|it| it.action == Action::Delete);
@@ -316,7 +324,17 @@ impl Client {
         let own = sending.clone();
         let record = move || own.on_published(&done, &deleted, sent, has_repeats);
         spawn_blocking(record).await.map_err(stopped)??;
-        self.await_parts(cap, parts, &options).await?;
+        if options.waits_for_mirrors {
+            let sent = parts.iter().flat_map(|it| &it.tasks).map(|it| &it.change);
+            let file = |it: &Change| Some((it.path.path().clone(), it.action.content()?));
+            let all = sent.chain(unmirrored.iter().flat_map(|it| &it.1));
+            let files = Vec::from_iter(all.filter_map(file));
+            self.await_parts(cap, parts, &options).await?;
+            for (cap, repeats) in unmirrored {
+                self.await_earlier(cap, repeats).await?;
+            }
+            spawn_blocking(move || copy.on_mirrored(&files)).await.map_err(stopped)?;
+        }
         sending.forget();
         Ok(delivered)
     }

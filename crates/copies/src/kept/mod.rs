@@ -40,6 +40,9 @@ pub struct KeptCopy {
     has_published: bool,
     known: Known,
     record: Option<Arc<Mutex<Record>>>,
+    /// That record's clock before the next download's version was chosen.
+    chosen_at: Option<u64>,
+    has_passed_over: bool,
     /// Those that have not been handed out.
     changes: Arc<Mutex<Changes>>,
     /// The working names of files that failed, and which a later version may not want.
@@ -109,11 +112,23 @@ impl KeptCopy {
             changes: Arc::default(),
             known: Known::new(scope.unwrap_or_else(Scope::everything)),
             record: None,
+            chosen_at: None,
+            has_passed_over: false,
             share: OnceCell::new(),
             abandoned: HashSet::new(),
             has_succeeded: false,
             writing: None,
         }
+    }
+
+    /// The same copy of another `scope`. Call it before any download.
+    pub fn of_scope(self, scope: Option<Scope>) -> Self {
+        Self { known: Known::new(scope.unwrap_or_else(Scope::everything)), ..self }
+    }
+
+    /// Whether the last update has left some name alone, as the copy has delivered it meanwhile.
+    pub fn has_passed_over(&self) -> bool {
+        self.has_passed_over
     }
 
     /// With [`Existing::Replace`], it also overwrites the user's files and links where the share

@@ -18,6 +18,7 @@ use crate::later::LaterCheck;
 use crate::marks::{Identity, Mark};
 use crate::options::Changes;
 use crate::record::{Place, Record};
+use crate::shelf::Shelf;
 use crate::shortfall::Scopes;
 use crate::visit::Visit;
 use crate::{Inventory, Remote};
@@ -44,11 +45,14 @@ impl KeptCopy {
                 .await?;
             let record = self.record(version).await?;
             record.lock().add(Place::of(&SharePath::root(), false), Mark::SEARCHED);
-            self.record = Some(record);
+            (self.record, self.chosen_at) = (Some(record), None);
         }
-        self.record = Some(self.record(version).await?);
+        let record = self.record(version).await?;
+        if self.record.replace(record.clone()).is_some_and(|last| !Arc::ptr_eq(&last, &record)) {
+            self.chosen_at = None;
+        }
         let visit = self.look(version, purpose, inventory, self.changes.clone()).await?;
-        self.writing = Some(visit.to.clone());
+        (self.writing, self.chosen_at) = (Some(visit.to.clone()), None);
         Ok(visit)
     }
 
@@ -67,6 +71,8 @@ impl KeptCopy {
         to.adapt_to(inventory, version.version().is_some());
         let (record, scopes) = (self.record(version).await?, self.scopes(version).await?);
         let spared = self.spared.clone();
+        let is_the_same = self.record.as_ref().is_some_and(|it| Arc::ptr_eq(it, &record));
+        let chosen_at = self.chosen_at.filter(|_| is_the_same);
         if version.cache_dir().is_some() {
             let (version, (share, origin)) = (version.clone(), self.share(version).await?);
             let held = scopes.held.clone();
@@ -102,7 +108,8 @@ impl KeptCopy {
             }
             let needs_record = purpose == Purpose::Update || adopts;
             let rules = Rules { overwrites, adopts, needs_record, is_shared, ignores_case };
-            let mut guard = Guard::new(record, rules, changes).sparing(spared);
+            let mut guard = Guard::new(record, rules, changes).sparing(spared).chosen_at(chosen_at);
+            guard.shelf = Some(Shelf::at(to.top.clone()));
             guard.later = LaterCheck(later.map(Mutex::new));
             Ok(Visit::new(to, guard, scopes))
         })

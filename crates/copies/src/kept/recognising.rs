@@ -15,6 +15,37 @@ use crate::record::{Place, Record};
 use crate::sending;
 
 impl KeptCopy {
+    /// Call it before the next download's version is chosen. That download then leaves alone whatever is
+    /// delivered from the folder from now on. Gives whether the folder has submitted before, so that the version
+    /// must be the group's very newest.
+    pub async fn before_choosing(&mut self, capability: &impl Remote) -> Result<bool, Refusal> {
+        if !self.destination.exists() {
+            return Ok(false);
+        }
+        sending::settle_in(&self.destination, capability).await?;
+        let record = self.take_up_record(capability).await?;
+        let look = move || {
+            let mut record = record.lock();
+            Ok((record.refresh(), record.sending().is_some_and(|it| it.exists())))
+        };
+        let (clock, has_submitted) = blocking(look).await?;
+        self.chosen_at = Some(clock);
+        Ok(has_submitted)
+    }
+
+    /// The destination must exist.
+    async fn take_up_record(
+        &mut self,
+        version: &impl Remote,
+    ) -> Result<Arc<Mutex<Record>>, Refusal> {
+        let record = self.record(version).await?;
+        if self.record.replace(record.clone()).is_some_and(|last| !Arc::ptr_eq(&last, &record)) {
+            // Another folder has taken the path.
+            (self.known, self.chosen_at) = (Known::new(self.known.scope.clone()), None);
+        }
+        Ok(record)
+    }
+
     /// If the folder has no record yet, notes which of its files match a listing that this device
     /// has cached, in case they are [adopted](Self::adopting). Listing a newer version overwrites
     /// those, so call this before anything else lists. [`Self::update`] calls it too.
@@ -24,11 +55,7 @@ impl KeptCopy {
             return Ok(());
         }
         sending::settle_in(&self.destination, version).await?;
-        let record = self.record(version).await?;
-        if self.record.replace(record.clone()).is_some_and(|last| !Arc::ptr_eq(&last, &record)) {
-            // Another folder has taken the path.
-            self.known = Known::new(self.known.scope.clone());
-        }
+        let record = self.take_up_record(version).await?;
         self.recall_modes_into(&record, version).await?;
         if record.lock().has(top, Mark::SEARCHED) {
             return Ok(());

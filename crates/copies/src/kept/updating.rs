@@ -62,6 +62,7 @@ impl KeptCopy {
         let swept = blocking(move || sweep.map_or(Ok(()), |it| it.run(&folders, true))).await;
         self.note_base(&visit.to, (Vec::new(), None), Arc::default(), swept.is_ok()).await?;
         let (scopes, is_swept) = (visit.scopes.clone(), self.extras == Extras::Delete);
+        let passed_over = std::mem::take(&mut *visit.guard.passed_over.lock());
         let visit = blocking(move || swept.and_then(|()| visit.tidy_up()).map(|()| visit));
         let shortfall = visit.await?.end(shortfall).await?;
         self.abandoned.clear();
@@ -71,7 +72,8 @@ impl KeptCopy {
         if is_swept && !self.has_succeeded {
             self.forget_what_both_lack(version, scopes).await?;
         }
-        self.known.doubt(unswept);
+        self.has_passed_over = !passed_over.is_empty();
+        self.known.doubt(unswept.into_iter().chain(passed_over));
         let dead_links = shortfall.dead_links.iter().map(|(link, _)| link);
         let unwritten = shortfall.in_the_way.iter().chain(shortfall.clashes.iter().flatten());
         self.known.doubt(unwritten.chain(dead_links).chain(&shortfall.still_open).cloned());

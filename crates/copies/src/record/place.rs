@@ -40,6 +40,12 @@ impl Place {
         Self::from_key(Mark::file(Hash(blake3::derive_key("countdown copy past", &self.key()))).0)
     }
 
+    /// Where the record says how safe the copy's last submission at this path is.
+    pub fn of_submissions(self) -> Self {
+        let hash = blake3::derive_key("countdown copy submissions", &self.key());
+        Self::from_key(Mark::file(Hash(hash)).0)
+    }
+
     /// Where the record says that its marks here may not describe this folder.
     pub(super) fn of_doubts(self) -> Self {
         let derive = |key: Key| Hash(blake3::derive_key("countdown copy doubts", &key));
