@@ -126,6 +126,10 @@ impl Fetched {
         all.filter(|it| it.0 > 0).max_by_key(|it| it.0).map(|it| it.1)
     }
 
+    pub fn top(&self) -> &Path {
+        self.places.top()
+    }
+
     pub fn knows(&self, path: &SharePath) -> bool {
         !self.contents(path).is_empty()
     }

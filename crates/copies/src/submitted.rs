@@ -58,8 +58,9 @@ impl Fetched {
             Vec::from_iter(record.marks_at(place))
                 .into_iter()
                 .for_each(|it| record.remove(place, it.1));
-            if let Some(content) = action.content() {
-                record.add(place, Mark::file(content.hash).submitted());
+            if *action != Action::Delete {
+                let mark = action.content().map_or(Mark::FOLDER, |it| Mark::file(it.hash));
+                record.add(place, mark.submitted());
             }
         }
     }

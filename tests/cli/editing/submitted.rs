@@ -94,7 +94,7 @@ fn a_wait_succeeds_only_when_a_mirror_has_what_was_submitted_before() {
     ana.ok("get reel ana --delete");
     ana.refused(6, "submit ana --wait");
 
-    admin.ok("mirror add reel peer-1");
+    admin.ok("mirror add reel --to peer-1");
     let ran = ana.once_available("submit ana --wait");
     assert_eq!(ran.code, 0, "{ran:?}");
     fs::remove_file(cluster.path("reel/a/new")).unwrap();

@@ -97,8 +97,10 @@ impl Client {
         let (sent, plan) = (std::mem::take(&mut plan.sent), Arc::new(plan));
         let own = plan.clone();
         spawn_blocking(move || own.on_sending()).await.map_err(stopped)??;
-        let (mut delivered, parts) =
-            self.publish_parts(cap, sent, plan.bases.as_deref(), &options).await?;
+        let (mut delivered, parts) = self
+            .publish_parts(cap, sent, plan.bases.as_deref(), &options)
+            .await
+            .map_err(|it| plan.explain(it))?;
         let tasks = parts.iter().flat_map(|it| &it.tasks);
         let deleted = tasks.filter(|it| it.change.action == Action::Delete).map(Task::path);
         let (own, deleted) = (plan.clone(), Vec::from_iter(deleted.cloned()));

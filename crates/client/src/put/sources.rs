@@ -7,6 +7,7 @@ use std::sync::Arc;
 use countdown_copies::{Candidate, Fetched, has_copies_of};
 use countdown_model::delivery::{Content, Replace, Spelled};
 use countdown_model::refill::Terms;
+use countdown_model::words::shown;
 use countdown_model::{CapId, Refusal, SharePath};
 use tokio::task::spawn_blocking;
 
@@ -28,9 +29,23 @@ pub struct Plan {
     copies: Vec<(Arc<Fetched>, Edits)>,
     /// The copy that says which frames a trim may delete.
     pub bases: Option<Arc<Fetched>>,
+    /// The top of that copy, if the files do not lie in it.
+    original: Option<PathBuf>,
 }
 
 impl Plan {
+    /// Adds to a conflict that the bases were another folder's, which the receiver cannot know.
+    pub fn explain(&self, refusal: Refusal) -> Refusal {
+        match (refusal, &self.original) {
+            (Refusal::BadInput(why), Some(original)) => Refusal::BadInput(format!(
+                "{why}. This folder seems copied from `{}`, so it replaces only what that one has fetched; \
+                 to replace other files too, add --allow-revert",
+                shown(original)
+            )),
+            (refusal, _) => refusal,
+        }
+    }
+
     /// Call it before anything is committed. It waits for the disk.
     pub fn on_sending(&self) -> Result<(), Refusal> {
         for (copy, edits) in &self.copies {
@@ -101,7 +116,9 @@ impl Client {
                     let files = changes
                         .iter()
                         .filter_map(|it| Some((it.path.path(), it.action.content()?)));
-                    Fetched::most_like(cache_dir, share, &Vec::from_iter(files)).map(Arc::new)
+                    let original = Fetched::most_like(cache_dir, share, &Vec::from_iter(files));
+                    all.original = original.as_ref().map(|it| it.top().into());
+                    original.map(Arc::new)
                 } else {
                     None
                 };
