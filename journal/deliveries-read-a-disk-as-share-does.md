@@ -41,4 +41,13 @@ Two wider exemptions were dropped on paper. Exempting every file that is named b
 
 ## Cost
 
-COSTS
+A debug build with these changes was timed in turns with the release build of 0.8, on four cores of a busy machine. So the figures overstate the cost. They are medians and ranges, in ms.
+
+| Command | Runs | 0.8, release | Now, debug |
+|---|---|---|---|
+| `submit` of one file in a copy of 10,000 | 9 | 155 (108-181) | 167 (138-210) |
+| `get --delete` of that copy, with nothing new | 9 | 333 (240-379) | 353 (313-487) |
+| `put` of one new file | 9 | 79 (67-110) | 79 (73-100) |
+| `put --dry-run` of 2,000 small files | 3 | 30 (28-32) | 43 (40-44) |
+
+On a disk whose times are whole seconds, a file that was just saved waits up to 2.1 s, as it does for `share`.

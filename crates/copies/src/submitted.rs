@@ -20,7 +20,9 @@ impl Record {
     pub fn has_delivered_since(&self, place: Place, then: u64) -> bool {
         let mut marks =
             self.marks_at(place.of_submissions()).chain(self.marks_at(place.of_own_past()));
-        marks.any(|(_, mark, added)| added >= then && mark != mark.listed())
+        marks.any(|(_, mark, added)| {
+            added >= then && mark != mark.listed() && mark != mark.mirrored()
+        })
     }
 }
 

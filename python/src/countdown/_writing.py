@@ -86,7 +86,7 @@ def put_all(device: Device, uploads: list[Upload], options: list[str]) -> None:
 
 
 def _copies_of_descriptors(files: set[str], stack: ExitStack) -> list[int]:
-    """``put`` refuses a file that is open for writing, unless its caller hands the descriptor on."""
+    """``put`` refuses a file that is open for writing, unless it inherits the descriptor."""
     copies = []
     for number in os.listdir("/proc/self/fd") if os.path.isdir("/proc/self/fd") else []:
         with suppress(OSError):
