@@ -12,7 +12,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use serde_json::{Value, json};
 use tokio::spawn;
 
-use super::version::unix_ms;
+use super::typed_time::unix_ms;
 use crate::context::Context;
 use crate::long_list::LongList;
 use crate::output::{brief, counted, number, time, word};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use countdown_history::History;
 use countdown_model::history::{
-    Cause, Change, Chosen, Credit, DiffPage, Entry, How, Listing, VersionName, What, Work,
+    Cause, Change, Chosen, Credit, DiffPage, Entry, How, Listing, What, Work,
 };
 use countdown_model::{Name, Refusal, Scope, SharePath, escape};
 use indicatif::HumanBytes;
@@ -73,7 +73,7 @@ impl Log {
 
 impl Diff {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let typed = self.to.unwrap_or(TypedVersion(VersionName::Newest));
+        let typed = self.to.unwrap_or(TypedVersion::NEWEST);
         let mut history = open(context, &self.share, &self.paths.read()?).await?;
         let DiffPage { from, to, changes, .. } =
             history.diff(self.from.0.clone(), typed.0.clone()).await?;

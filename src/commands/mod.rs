@@ -52,6 +52,7 @@ mod tag;
 mod team;
 mod top;
 mod trim;
+mod typed_time;
 mod up;
 mod upgrades;
 mod usage;

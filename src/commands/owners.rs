@@ -67,6 +67,11 @@ impl Owners {
                         if *kind == FULL { ", and keeps its files" } else { "" }
                     ));
                 }
+                if ended.iter().any(|it| it.1 == FULL) {
+                    super::mirror::note_unless_newest_is_held(&client, &share, context.out)
+                        .await
+                        .ok();
+                }
                 for (peer, kind) in &kept {
                     context.out.note(format_args!("{peer} stays {kind}, and gets new versions"));
                 }

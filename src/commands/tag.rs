@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{Wanted, wait_for_copies};
+use countdown_mirror::{Wanted, wait_for_copies, wait_for_version};
 use countdown_model::history::{self, VersionName};
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::{Value, json};
@@ -38,7 +38,7 @@ impl Tag {
             );
         }
         history::require_tag(&name)?;
-        let typed = self.version.unwrap_or(TypedVersion(VersionName::Newest));
+        let typed = self.version.unwrap_or(TypedVersion::NEWEST);
         let mut version = typed.choose(&client, &share, out).await?;
         // On a busy share, the newest version may be replaced before a mirror reports it.
         while let Err(refusal) = client.tag(share.clone(), name.clone(), version).await {
@@ -50,7 +50,7 @@ impl Tag {
                 bail!(refusal);
             }
         }
-        let tag = once_mirrored(&client, &share, &name, out).await?;
+        let tag = once_mirrored(context, &client, &share, &name).await?;
         out.result(
             &described(&tag),
             format_args!("tagged version {} of {share} as {name}", version.number),
@@ -60,10 +60,10 @@ impl Tag {
 
 /// Only a mirror keeps the files of a version that is replaced.
 async fn once_mirrored(
+    Context { home, out, .. }: &Context,
     client: &Client,
     share: &Name,
     name: &Name,
-    out: Output,
 ) -> Result<history::Tag> {
     let look = async || {
         let found = client.tags(share.clone()).await?.into_iter().find(|it| it.name == *name);
@@ -71,14 +71,15 @@ async fn once_mirrored(
     };
     let (mut tag, mirrors) = tokio::try_join!(look(), client.mirrors_and_publisher(share.clone()))?;
     let full = || mirrors.iter().filter(|it| !it.is_publisher || it.is_deliberate);
-    if full().all(|it| it.scope != Scope::everything()) {
+    let mut appointed = full().filter(|it| it.is_deliberate).peekable();
+    if appointed.peek().is_some() && appointed.all(|it| it.scope != Scope::everything()) {
         out.note(
             "no mirror has all of the share, so the tag keeps only the files of the mirrors' paths",
         );
     }
     let peers = Vec::from_iter(full().filter(|it| !it.is_publisher).map(|it| it.peer.clone()));
+    let _waiting = out.waiting("copying");
     if tag.mirrors == 0 {
-        let _waiting = out.waiting("copying");
         let waited = wait_for_copies(client, share, Wanted::Peers(&peers), |_| ()).await;
         tag = look().await?;
         if tag.mirrors == 0 {
@@ -90,7 +91,14 @@ async fn once_mirrored(
             )));
         }
     }
-    Ok(tag)
+    // That count goes by old reports, and takes in mirrors of other paths and of the shared folder itself.
+    if let Err(why) = wait_for_version(client, home, share, tag.version.root).await {
+        bail!(Refusal::Unavailable(format!(
+            "version {0} is tagged, but {why}; repeat `countdown tag {share} {name} {0}` until it succeeds",
+            tag.version.number
+        )));
+    }
+    Ok(look().await?)
 }
 
 async fn list(client: &Client, share: Name, out: Output) -> Result<()> {

@@ -1,4 +1,4 @@
-//! How a user names one version of a share, and a time.
+//! How a user names one version of a share.
 
 use std::str::FromStr;
 
@@ -6,10 +6,8 @@ use countdown_client::Client;
 use countdown_model::history::{Chosen, VersionName};
 use countdown_model::query::VersionView;
 use countdown_model::{Hash, Name, Refusal};
-use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
-use jiff::{Span, Timestamp};
 
+use super::typed_time::TypedTime;
 use crate::output::{Output, time};
 
 /// Most versions that a refusal offers.
@@ -17,7 +15,7 @@ const LISTED: usize = 10;
 
 /// A version, as it was typed.
 #[derive(Clone)]
-pub struct TypedVersion(pub VersionName);
+pub struct TypedVersion(pub VersionName, Option<TypedTime>);
 
 impl FromStr for TypedVersion {
     type Err = String;
@@ -28,11 +26,12 @@ impl FromStr for TypedVersion {
         } else if text.bytes().all(|it| it.is_ascii_digit()) {
             text.parse().ok().filter(|number| *number > 0).map(VersionName::Number)
         } else if text.starts_with(|it: char| it.is_ascii_digit()) {
-            unix_ms(text).ok().map(VersionName::At)
+            let time = TypedTime::read(text)?;
+            return Ok(Self(VersionName::At(time.last), Some(time)));
         } else {
             text.parse().ok().map(VersionName::Tag)
         };
-        name.map(Self).ok_or_else(|| {
+        name.map(|it| Self(it, None)).ok_or_else(|| {
             "give a number from 1, a tag, at least 8 digits of the hash, a date such as \
              2027-01-08T09:00, or an age such as 2h"
                 .into()
@@ -41,6 +40,8 @@ impl FromStr for TypedVersion {
 }
 
 impl TypedVersion {
+    pub const NEWEST: Self = Self(VersionName::Newest, None);
+
     /// For an owner. It says which version a date stands for.
     pub async fn choose(
         &self,
@@ -49,6 +50,10 @@ impl TypedVersion {
         out: Output,
     ) -> Result<Chosen, Refusal> {
         let chosen = client.choose(share.clone(), self.0.clone()).await?;
+        if let Some(time) = self.1 {
+            time.require_past(client, share).await?;
+            time.require_placed(client, share, chosen).await?;
+        }
         self.tell(chosen, out);
         Ok(chosen)
     }
@@ -102,15 +107,4 @@ impl TypedVersion {
 /// `version 12, of 2027-01-08T09:00:00Z`.
 pub fn dated(Chosen { number, unix_ms, .. }: Chosen) -> String {
     format!("version {number}{}", unix_ms.map_or(String::new(), |it| format!(", of {}", time(it))))
-}
-
-/// Reads an age, or a date that is in UTC unless it has an offset, as milliseconds since 1970.
-pub fn unix_ms(text: &str) -> Result<u64, String> {
-    let date = |_| text.parse::<DateTime>().and_then(|it| TimeZone::UTC.to_timestamp(it));
-    let now = Timestamp::now().to_zoned(TimeZone::UTC);
-    let age = |_| now.checked_sub(text.parse::<Span>()?.abs()).map(|it| it.timestamp());
-    match text.parse::<Timestamp>().or_else(date).or_else(age) {
-        Ok(time) => Ok(time.as_millisecond().max(0) as u64),
-        Err(_) => Err("give an age such as 2h or 7d, or a date such as 2027-01-08T09:00".into()),
-    }
 }

@@ -1,5 +1,6 @@
 //! A group restored from a backup that is older than what its devices know.
 
+mod gaps;
 mod going_on;
 mod identity;
 mod later_work;

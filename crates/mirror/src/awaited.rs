@@ -1,6 +1,5 @@
 //! An owner that waits asks a mirror which files it lacks. See [`Upkeep::HasFiles`].
 
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use countdown_client::Client;
@@ -15,6 +14,7 @@ use crate::attempt::Attempt;
 use crate::calls::{Gains, LONGEST_EXCHANGE, SIGN_OF_LIFE, call, exchange_while_at_work, lost};
 use crate::holding::{Holding, LocalShare};
 use crate::manifests::{ask_for_frame, dial};
+use crate::second_copy::Apart;
 use crate::store::Store;
 use crate::tended::Memory;
 use crate::wait::SILENCE_LIMIT;
@@ -25,29 +25,31 @@ const FILES_PER_FRAME: usize = limits::FRAME_BYTES / AwaitedFile::MAX_BYTES;
 
 /// Takes out of `files` those that the `mirror` holds. If it `fetches`, it first gets the others.
 /// `is_past` says that the mirror has completed a version that is no older than the files.
-/// With `apart_from`, the mirror has confirmed all `files`, but those of that folder itself do not count.
+/// With `apart`, the mirror has confirmed all `files`, and only such copies count.
 pub(crate) async fn ask_which_are_lacking(
     client: &Client,
     mirror: &Appointment,
     (is_past, fetches): (bool, bool),
-    apart_from: Option<&Path>,
+    apart: Option<Apart<'_>>,
     files: &mut Vec<&AwaitedFile>,
 ) -> Result<(), Refusal> {
     let mut connection = dial(client, mirror.endpoint.as_ref()).await?;
-    let request = Upkeep::HasFiles { is_past, fetches, is_apart: apart_from.is_some() };
+    let request = Upkeep::HasFiles { is_past, fetches, is_apart: apart.is_some() };
     let places_in = |said| match said {
         FromMirror::Lacks(places) => Ok(places),
         FromMirror::Refused(refusal) => Err(refusal),
         _ => Err(Refusal::NoPeer),
     };
     match call(&mut connection, &mirror.share, request).await? {
-        FromMirror::Checked(true) if apart_from.is_some() => files.clear(),
+        FromMirror::Checked(true) if apart.is_some() => files.clear(),
         said => drop(places_in(said)?),
     }
     let mut lacking = Vec::new();
     for page in files.chunks(FILES_PER_FRAME) {
-        let originals = match apart_from.map(Path::to_owned) {
-            Some(folder) => {
+        let originals = match apart {
+            Some(Apart::InStore) => vec![Original::Unmarked; page.len()],
+            Some(Apart::From(folder)) => {
+                let folder = folder.to_owned();
                 let files = page.iter().copied().map(with_entry).collect();
                 blocking(move || originals_in(&folder, &files)).await
             }

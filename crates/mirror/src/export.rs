@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use countdown_content::{
-    Catalog, FileEntry, Kind, Library, Mirrored, Progress, RECORD_FOLDER, object_path,
+    Catalog, FileEntry, Kind, Library, Mirrored, Places, Progress, RECORD_FOLDER, object_path,
 };
 use countdown_host::deep;
 use countdown_host::deep::look;
@@ -90,7 +90,11 @@ impl Export<'_> {
         let writer = Writer {
             objects: stores.map(|it| it.objects()).collect(),
             mirrored: library.mirrored(share, Default::default(), Vec::new())?,
-            adopted: Store(home).all_adopted(Some(share))?,
+            adopted: Store(home)
+                .all_adopted(Some(share))?
+                .iter()
+                .map(|it| Places::of(it))
+                .collect(),
             versions: &versions,
             takes_earlier: self.takes_earlier,
             drafts: new_drafts(&top).map_err(naming(folder)).map_err(unwritable)?,
@@ -99,7 +103,14 @@ impl Export<'_> {
         };
         let lost = writer.write(&mut all).map_err(unwritable)?;
         if let Some(record) = record {
-            let rows = all.iter().skip(1).map(|it| (it.path.clone(), Some(it.kind.clone())));
+            // An earlier take stands in for the version's file, so a `share` of the folder takes it for a change.
+            let own = versions[0].catalog()?;
+            let mut meant = HashMap::new();
+            for Lost { path, .. } in &lost {
+                meant.extend(own.kind_of(path)?.map(|kind| (path, kind)));
+            }
+            let kind_of = |it: &Placed| meant.get(&it.path).unwrap_or(&it.kind).clone();
+            let rows = all.iter().skip(1).map(|it| (it.path.clone(), Some(kind_of(it))));
             record.note_fetched(rows).map_err(unwritable)?;
         }
         fs::remove_dir(&writer.drafts).and_then(|()| fs::remove_dir(top.join(RECORD_FOLDER))).ok();
@@ -210,7 +221,7 @@ struct Writer<'a> {
     /// The folders of objects.
     objects: Vec<PathBuf>,
     mirrored: Mirrored<'a>,
-    adopted: Vec<PathBuf>,
+    adopted: Vec<Places>,
     /// The one that is exported, and then the earlier ones.
     versions: &'a [Stored],
     takes_earlier: bool,
@@ -321,7 +332,7 @@ impl Writer<'_> {
         let objects = self.objects.iter().map(move |it| it.join(object_path(entry.hash).as_str()));
         let served = std::iter::once_with(move || Some(self.mirrored.place_of(entry)?.0));
         let shared = std::iter::once_with(move || catalog.place_of(path).ok()?);
-        let adopted = self.adopted.iter().map(move |it| it.join(path.as_str()));
+        let adopted = self.adopted.iter().map(move |it| it.find(path));
         let all = objects.chain(served.flatten()).chain(shared.flatten()).chain(adopted);
         all.filter(move |it| look(it).is_ok_and(|it| it.is_file() && it.len() == entry.size))
     }

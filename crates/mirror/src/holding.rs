@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use countdown_content::{
-    FEWEST_PIECES, FileEntry, Files, Library, Manifest, Mirrored, Progress, Survey, Whence,
+    FEWEST_PIECES, FileEntry, Files, Library, Manifest, Mirrored, Places, Progress, Survey, Whence,
     object_path,
 };
 use countdown_host::deep;
@@ -130,12 +130,13 @@ impl Holding<'_> {
     /// be edited in place. What it fails to copy is fetched, which tells of a full disk too.
     pub fn copy_in(&self, lacking: &mut Files) -> Result<(), Refusal> {
         let (doubtful, mut listed) = (self.own.doubtful().unwrap_or_default(), HashSet::new());
+        let doubtful = Vec::from_iter(doubtful.iter().map(|it| Places::of(it)));
         let mut copies = HashMap::<Hash, Vec<Wanted>>::new();
         for &(ref path, entry) in &*lacking {
             let object = object_path(entry.hash);
             let served =
                 self.mirrored.place_of(entry).filter(|it| !it.0.ends_with(object.as_str()));
-            let others = doubtful.iter().map(|folder| folder.join(path.as_str()));
+            let others = doubtful.iter().map(|folder| folder.find(path));
             let sources = served.map(|(place, _)| place).into_iter().chain(others);
             let fits = |it: &PathBuf| {
                 deep::look(it).is_ok_and(|it| it.is_file() && it.len() == entry.size)

@@ -33,6 +33,7 @@ mod records;
 mod replicator;
 mod reverting;
 mod scrub;
+mod second_copy;
 mod store;
 #[cfg(test)]
 mod stories;
@@ -55,7 +56,7 @@ use countdown_model::Refusal;
 pub use claims::check_former_copy;
 pub use export::{Export, Exported, Lost};
 pub use former_links::ask_where_links_led;
-pub use gc::{Freed, forget, hold_off_pruning, prune};
+pub use gc::{Freed, HiddenFile, Past, Reach, Verdict, forget, hold_off_pruning, prune};
 pub use last_work::{LastPublished, ask_for_last_work};
 pub use later_work::{
     ask_one_for_later_work, ask_what_is_set_aside, find_later_work, find_other_groups,
@@ -71,7 +72,7 @@ pub use unheld::held_nowhere;
 pub use upkeep::{ask_for_missing_manifests, ask_what_is_held, verify_former_copy};
 pub use wait::{
     Awaited, Wanted, find_unmirrored, nudge, require_second_copies, require_unshare_heard,
-    unreached, wait_for_copies, wait_for_files,
+    unreached, wait_for_copies, wait_for_files, wait_for_version,
 };
 pub use withdrawn::WithdrawnList;
 

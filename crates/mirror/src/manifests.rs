@@ -6,6 +6,7 @@ use bytes::Bytes;
 use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::{Earlier, Library, Manifest, ManifestCopy, Source, Wait};
 use countdown_model::group::Endpoint;
+use countdown_model::query::ShareView;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::{FromMirror, Upkeep};
@@ -28,6 +29,22 @@ pub(crate) async fn ask_mirrors(
 ) -> Option<Manifest> {
     let holders = client.manifest_holders(share.clone()).await.ok()?;
     ask_peers(client, holders, (share, root), earlier).await
+}
+
+/// For an owner: the manifest of any version, with all that lies in `scope`. Nothing is stored.
+pub(crate) async fn ask_any_peer(
+    client: &Client,
+    library: &Arc<Library>,
+    share: &ShareView,
+    root: Hash,
+    scope: &Scope,
+) -> Result<Option<Manifest>, Refusal> {
+    let mut peers = client.mirrors_and_publisher(share.name.clone()).await?;
+    peers.sort_by_key(|it| (!it.is_deliberate, it.versions_behind));
+    let peers = peers.into_iter().filter_map(|it| it.endpoint).collect();
+    let (library, id, scope) = (library.clone(), share.id, scope.clone());
+    let earlier = blocking(move || library.earlier(id, Some(scope))).await;
+    Ok(ask_peers(client, peers, (&share.name, root), earlier).await)
 }
 
 /// The manifest of the version `root`, from the first of `holders` that gives it.

@@ -7,12 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
+use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Claim, Claims, Finding};
 use countdown_model::query::KeptVersion;
 use countdown_model::{Hash, Outcome, Refusal, Scope};
 
 /// After so many failures, a round tries only what it must. One lost file can be in every version.
 const MOST_FAILURES: usize = 8;
+const RECENT: u64 = MISSED_VERSIONS as u64;
 
 /// Why a wanted version needs work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -130,17 +132,24 @@ pub(crate) fn finding_of_a_look(claim: &Claim, is_whole: bool, was_read: bool) -
     }
 }
 
-/// The versions whose manifests a deletion must read first, as they may use any file in the store.
+/// The versions whose manifests a deletion reads first, as they may use any file in the store. Each comes with whether
+/// nothing may go without it: a reader has or can get that one. Of the others, the group lets a mirror read the last few.
 pub(crate) fn manifests_to_read(
     kept: &[KeptVersion],
     recorded: impl Fn(Hash) -> bool,
-) -> Vec<Hash> {
-    kept.iter().filter(|it| it.has_holders && !recorded(it.root)).map(|it| it.root).collect()
+) -> Vec<(Hash, bool)> {
+    let number = |it: &KeptVersion| it.view.map(|view| view.number);
+    let newest = kept.iter().filter_map(number).max().unwrap_or_default();
+    let is_required = |it: &KeptVersion| it.has_holders || number(it) == Some(newest);
+    let is_recent = |it: &KeptVersion| number(it).is_some_and(|it| newest - it <= RECENT);
+    let wanted = kept.iter().filter(|it| (is_required(it) || is_recent(it)) && !recorded(it.root));
+    wanted.map(|it| (it.root, is_required(it))).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use countdown_model::command::Version;
+    use countdown_model::query::VersionView;
 
     use super::*;
 
@@ -264,6 +273,13 @@ mod tests {
             is_lost: false,
         };
         let all = [kept(1, true), kept(2, true), kept(3, false)];
-        assert_eq!(manifests_to_read(&all, |root| root == Hash([2; 32])), [Hash([1; 32])]);
+        assert_eq!(manifests_to_read(&all, |root| root == Hash([2; 32])), [(Hash([1; 32]), true)]);
+
+        let numbered = |number: u8| {
+            let view = VersionView { number: number.into(), version: claim(number, false).version };
+            KeptVersion { view: Some(view), ..kept(number, false) }
+        };
+        let read = manifests_to_read(&[1, 30, 40].map(numbered), |_| false);
+        assert_eq!(read, [(Hash([30; 32]), false), (Hash([40; 32]), true)]);
     }
 }

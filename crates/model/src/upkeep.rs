@@ -172,7 +172,8 @@ pub enum Leave {
     None,
     /// Another copy of this version is whole, and stays.
     Elsewhere(Hash),
-    /// All that the kept versions do not use: the owner pruned with `--last-copy`.
+    /// All but the device's own paths of the kept versions, and what only pinned ones have: the owner
+    /// pruned with `--last-copy`.
     LastCopy,
     /// All of an ended share: the owner gave `--last-copy`.
     Everything,

@@ -4,10 +4,13 @@
 //! and ACL are its own, and one rename gives it its name.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use countdown_content::RECORD_FOLDER;
+use countdown_host::deep;
+use countdown_mirror::{HiddenFile, Past};
 use countdown_model::delivery::{Content, REPLACED_PREFIX, STAGED_PREFIX, end_in_hidden_names};
 use countdown_model::{CapId, GroupId, Name, SharePath};
 use serde::{Deserialize, Serialize};
@@ -86,6 +89,21 @@ pub fn search(top: &Path, matches: impl Fn(&str) -> bool) -> Vec<PathBuf> {
         }
     }
     found
+}
+
+/// `None` if it has gone, or is a folder.
+pub fn look_at(place: PathBuf, past: Past) -> Option<HiddenFile> {
+    let status = deep::look(&place).ok().filter(|it| !it.is_dir())?;
+    Some(HiddenFile { place, status, past })
+}
+
+/// The same for one with a [`replaced_name`]. Those of release 0.8 have no digest.
+pub fn look_at_replaced(place: PathBuf) -> Option<HiddenFile> {
+    let file = look_at(place, Past::Unknown)?;
+    let modified = (file.status.mtime(), file.status.mtime_nsec());
+    let (name, _mark) = file.place.file_name()?.to_str()?.rsplit_once('-')?;
+    let is_unchanged = name.ends_with(&digest_of(Seen { size: file.status.len(), modified }));
+    Some(if is_unchanged { HiddenFile { past: Past::Replaced, ..file } } else { file })
 }
 
 /// It shows whether a program that had the file open has written to it under its hidden name.

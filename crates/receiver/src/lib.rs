@@ -149,7 +149,7 @@ impl Receiver {
         };
         tokio::spawn(async move {
             if let Ok(Some(inbox)) = own.inbox(area).await {
-                sweep::forget_all(&inbox.store, revoked).await;
+                sweep::forget_all(&inbox.store, (&own.client, &own.home), revoked).await;
             }
             drop(alone);
         });

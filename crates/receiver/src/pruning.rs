@@ -1,10 +1,11 @@
-//! Deletes the files that deliveries have replaced, and the staged files that the sweep has missed.
+//! Finds the files that a prune may take: those that deliveries have replaced, and the staged ones that the sweep has left.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io;
 use std::path::PathBuf;
-use std::{fs, io};
 
 use countdown_client::Client;
+use countdown_mirror::{HiddenFile, Past};
 use countdown_model::CapId;
 use countdown_model::query::CapState;
 
@@ -13,34 +14,31 @@ use crate::log::Log;
 use crate::{hidden, old_areas};
 
 impl Area {
-    /// Deletes only those of the `client`'s group. See `old_areas::all_replaced` for `is_restored`. Returns their bytes.
-    pub async fn prune(&self, client: &Client, is_restored: bool) -> io::Result<u64> {
+    /// Only those of the `client`'s group. See `old_areas::all_replaced` for `is_restored`.
+    pub async fn hidden_files(
+        &self,
+        client: &Client,
+        is_restored: bool,
+    ) -> io::Result<Vec<HiddenFile>> {
         if !self.exists() {
-            return Ok(0);
+            return Ok(Vec::new());
         }
         let group = client.group().roster().group;
-        let (mut doomed, mut staged) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut found, mut staged) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for file in hidden::all_replaced_or_staged(&self.top, group, &self.share) {
             match file.file_name().and_then(|it| hidden::stager_of(it.to_str()?)) {
                 Some(cap) => staged.entry(cap).or_default().push(file),
-                None => doomed.push(file),
+                None => found.extend(hidden::look_at_replaced(file)),
             }
         }
-        // They may be the only copy of such a version's files.
-        let tags = client.tags(self.share.clone()).await.map_err(io::Error::other)?;
-        if tags.iter().any(|it| it.mirrors == 0) {
-            doomed.clear();
-        }
-        doomed.extend(self.abandoned(client, staged).await);
+        let abandoned = self.abandoned(client, staged).await;
+        found.extend(abandoned.into_iter().filter_map(|it| hidden::look_at(it, Past::Staged)));
         // An earlier release's unconfirmed retake may yet have to make way for one of those.
         if Log::open(&self.dir)?.notes().old_notes().next().is_none() {
-            doomed.extend(old_areas::all_replaced(self, group, is_restored));
+            let old = old_areas::all_replaced(self, group, is_restored).into_iter();
+            found.extend(old.filter_map(|it| hidden::look_at(it, Past::Replaced)));
         }
-        let delete = |file| {
-            let size = fs::symlink_metadata(&file).map_or(0, |it| it.len());
-            fs::remove_file(file).map_or(0, |()| size)
-        };
-        Ok(doomed.into_iter().map(delete).sum())
+        Ok(found)
     }
 
     /// Those of the `staged` files that no version can get. The sweep misses them once their folder has moved.

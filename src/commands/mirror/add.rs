@@ -1,13 +1,16 @@
 //! `mirror add`, for full copies.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_mirror::{Wanted, require_second_copies, wait_for_copies};
 use countdown_model::mirror::Appointment;
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_publisher::{left_to_copy, prompt_mirrors};
 use serde_json::json;
 
+use super::row::version_name;
 use crate::context::Context;
 use crate::input::Selection;
 use crate::reach::answers;
@@ -20,6 +23,10 @@ pub async fn add(
     wait: bool,
 ) -> Result<()> {
     let client = context.client()?;
+    // On a busy share, a mirror is always behind with the versions that were granted a moment ago.
+    let before = if wait { client.kept_versions(share.clone()).await } else { Ok(Vec::new()) };
+    let held = before.unwrap_or_default().into_iter().filter(|it| it.has_holders && it.mirrors > 0);
+    let held = HashSet::from_iter(held.map(|it| it.root));
     let check =
         async || crate::commands::scope::check(context, &client, &share, None, &asked).await;
     let are_new = async || {
@@ -57,9 +64,32 @@ pub async fn add(
             ));
         }
     }
+    require_pinned_versions(&client, &share, &peers, &held).await?;
     let verb = if wait { "mirrors" } else { "will mirror" };
     let lines = peers.iter().map(|peer| format!("{peer} {verb} {share}"));
     context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
+}
+
+/// Refuses while one of `peers` lacks one of the tagged or granted versions that other mirrors have `held`.
+async fn require_pinned_versions(
+    client: &Client,
+    share: &Name,
+    peers: &[Name],
+    held: &HashSet<Hash>,
+) -> Result<()> {
+    for peer in peers.iter().filter(|_| !held.is_empty()) {
+        let mut lacked = client.lacked_versions(share.clone(), peer.clone()).await?;
+        lacked.retain(|it| held.contains(&it.version.root));
+        if let Some(latest) = lacked.iter().max_by_key(|it| it.number) {
+            bail!(Refusal::Unavailable(format!(
+                "`{peer}` has the newest version of `{share}`, but has yet to copy version {}, which a tag or \
+                 a live capability names. It keeps trying; keep the other mirrors running until this \
+                 command succeeds",
+                version_name(latest.number, latest.version.root)
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn is_unlisted(error: &anyhow::Error) -> bool {

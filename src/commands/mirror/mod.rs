@@ -20,6 +20,7 @@ use super::on_demand;
 use crate::context::Context;
 use crate::input::{Paths, Recipients};
 pub use awaited::worth_awaiting;
+pub use remove::note_unless_newest_is_held;
 
 #[derive(clap::Subcommand)]
 pub enum MirrorCommand {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_model::Name;
 use countdown_model::query::KeptVersion;
+use countdown_model::upkeep::Check;
+use countdown_model::{Name, Scope};
 use serde_json::json;
 
 use crate::commands::on_demand;
@@ -39,9 +40,30 @@ pub async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<
     caches.retain(|mirror| dismissed.contains(&&mirror.peer));
     on_demand::refresh(&client, &share, &caches, "delete what it holds", context.out).await;
     if let Ok(before) = before {
+        if dismissed.len() > caches.len() && before.iter().any(|it| it.mirrors > 0) {
+            note_unless_newest_is_held(&client, &share, context.out).await.ok();
+        }
         note_unheld(&client, &share, before, context.out).await;
     }
     failure.map_or(Ok(()), |refusal| Err(refusal.into()))
+}
+
+/// After a `revert`, or once its owner has saved on, the publisher lacks files of the newest version.
+pub async fn note_unless_newest_is_held(client: &Client, share: &Name, out: Output) -> Result<()> {
+    let left = client.mirrors_and_publisher(share.clone()).await?;
+    for peer in left.iter().filter(|it| it.scope == Scope::everything()) {
+        let (root, scope) = (peer.newest.root, Scope::everything());
+        let check = Check::Readable { root, scope, except: None };
+        if let Ok(Some(_)) = client.check_copy(peer.endpoint.as_ref(), share, check).await {
+            return Ok(());
+        }
+    }
+    let number = client.share(share.clone()).await?.number;
+    out.note(format_args!(
+        "no serving peer has all of version {number}, the newest, so a dismissed mirror may have the last copy \
+         of some of it; keep that one's files until `countdown mirror add` of another peer succeeds"
+    ));
+    Ok(())
 }
 
 /// Names the earlier versions that have lost their last mirror since `before`.

@@ -1,13 +1,14 @@
 //! `mirror verify`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{Wanted, verify_former_copy, wait_for_copies};
+use countdown_mirror::{Wanted, require_second_copies, verify_former_copy, wait_for_copies};
 use countdown_model::mirror::{Appointment, Claim, CopyState, UNNUMBERED};
 use countdown_model::query::KeptVersion;
 use countdown_model::{Name, Refusal};
+use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -20,12 +21,15 @@ use super::{awaited::worth_awaiting, row::version_name};
 pub async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<()> {
     let client = context.client()?;
     let mut before = client.kept_versions(share.clone()).await.unwrap_or_default();
+    // They keep copies only because they have published, and stop being mirrors whenever they do so again.
+    let mut unappointed = Vec::new();
     if peers.is_empty() {
-        let mirrors = client.mirrors(share.clone()).await?;
-        peers = match mirrors.iter().any(|it| it.is_deliberate) {
-            true => worth_awaiting(&client, &mirrors, "check its copy", context.out).await,
-            false => mirrors.into_iter().map(|it| it.peer).collect(),
-        };
+        let mut mirrors = client.mirrors(share.clone()).await?;
+        if mirrors.iter().any(|it| it.is_deliberate) {
+            let others = Vec::from_iter(mirrors.extract_if(.., |it| !it.is_deliberate));
+            unappointed = worth_awaiting(&client, &others, "check its copy", context.out).await;
+        }
+        peers = mirrors.into_iter().map(|it| it.peer).collect();
         // Only a version that some peer holds can be on the publisher.
         if before.iter().any(|it| it.mirrors > 0) {
             let _waiting = context.out.waiting("verifying");
@@ -62,14 +66,42 @@ pub async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Res
             (counted(mirrors.len() as u64, "mirror"), done.fold(0, u64::saturating_add));
         waiting.set_message(format!("{peers}, {} done", HumanBytes(done)));
     };
-    wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
+    let (appointed, others) = tokio::join!(
+        wait_for_copies(&client, &share, Wanted::Peers(&peers), progress),
+        join_all(unappointed.iter().map(|it| verify_unappointed(&client, &share, it, context.out)))
+    );
     drop(waiting);
+    appointed?;
+    // Only an owner may compare a mirror's files with the publisher's.
+    match require_second_copies(&client, &context.home, &share, &peers).await {
+        Ok(_) | Err(Refusal::Denied(_)) => {}
+        Err(refusal) => bail!(refusal),
+    }
     require_as_many_copies(&client, &share, before, context.out).await?;
     for peer in &peers {
         require_granted_whole(&client, &share, peer, context.out).await?;
     }
+    peers.extend(others.into_iter().flatten());
+    peers.sort();
     let lines = peers.iter().map(|peer| format!("{peer} holds {share} whole"));
     context.out.lines(&json!({"share": share, "whole": peers}), lines)
+}
+
+/// Returns `peer` if it is whole. Nobody has asked it to be.
+async fn verify_unappointed(
+    client: &Client,
+    share: &Name,
+    peer: &Name,
+    out: Output,
+) -> Option<Name> {
+    let verified = async {
+        client.verify_copy(share.clone(), peer.clone()).await?;
+        wait_for_copies(client, share, Wanted::Peers(std::slice::from_ref(peer)), |_| ()).await
+    };
+    let note = |why: &Refusal| {
+        out.note(format_args!("went on without {peer}, which nobody has appointed: {why}"));
+    };
+    verified.await.inspect_err(note).ok().map(|()| peer.clone())
 }
 
 /// A publisher repairs nothing, and is no mirror. So what it has lost `before` counts only where no
@@ -153,7 +185,7 @@ async fn require_none_lost(
     Ok(())
 }
 
-/// Fails if `peer` lacks a granted version that it has had, or that it may yet get. A version whose
+/// Fails if `peer` lacks a tagged version, or a granted one that it has had or may yet get. One whose
 /// files were overwritten before any mirror had them is only named, as no mirror is at fault.
 async fn require_granted_whole(
     client: &Client,
@@ -162,7 +194,14 @@ async fn require_granted_whole(
     out: Output,
 ) -> Result<()> {
     let lacked = client.lacked_versions(share.clone(), peer.clone()).await?;
-    let (damaged, nowhere): (Vec<Claim>, Vec<_>) = lacked.iter().partition(|it| it.is_damaged);
+    if lacked.is_empty() {
+        return Ok(());
+    }
+    let kept = client.kept_versions(share.clone()).await?;
+    let tagged = BTreeSet::from_iter(kept.iter().filter(|it| it.is_tagged).map(|it| it.root));
+    let is_tagged = |it: &Claim| tagged.contains(&it.version.root);
+    let (damaged, nowhere): (Vec<Claim>, Vec<_>) =
+        lacked.iter().partition(|it| it.is_damaged || is_tagged(it));
     let latest = |all: &[Claim]| {
         all.iter().max_by_key(|it| it.number).map(|it| version_name(it.number, it.version.root))
     };
@@ -174,7 +213,7 @@ async fn require_granted_whole(
     let roots = Vec::from_iter(damaged.iter().map(|it| it.version.root));
     pinning::note_capabilities(client, share, &roots, out).await;
     bail!(Refusal::Unavailable(format!(
-        "`{peer}` lacks part of version {latest} of `{share}`, which a live capability names; its log \
-         says why. Mend that, or revoke the capability"
+        "`{peer}` lacks part of version {latest} of `{share}`, which a tag or a live capability names; \
+         its log says why. Mend that, or delete the tag or revoke the capability"
     )))
 }

@@ -4,6 +4,7 @@ mod logs;
 mod random;
 mod reverting;
 mod tags;
+mod times;
 
 use std::fs;
 

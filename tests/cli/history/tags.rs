@@ -14,9 +14,8 @@ fn kept(cluster: &Cluster) -> Vec<u64> {
 pub fn date_of(cluster: &Cluster, number: u64) -> String {
     let all = cluster.admin().json("versions reel");
     let version = rows(&all).iter().find(|it| it["number"] == number).unwrap();
-    jiff::Timestamp::from_millisecond(version["published_unix_ms"].as_i64().unwrap())
-        .unwrap()
-        .to_string()
+    let date = jiff::Timestamp::from_millisecond(version["published_unix_ms"].as_i64().unwrap());
+    format!("{:.3}", date.unwrap())
 }
 
 #[test]
@@ -32,11 +31,13 @@ fn a_tag_keeps_its_version_from_every_prune_and_can_be_granted() {
     }
 
     assert_eq!(admin.json("prune reel --keep 1 --dry-run")["would_delete"], json!([2]));
-    for options in ["--keep 1", "--keep-within 2100-01-01", "--keep 1 --last-copy"] {
+    let by_age = format!("--keep-within {}", date_of(&cluster, 3));
+    for options in ["--keep 1", &by_age, "--keep 1 --last-copy"] {
         admin.ok(&format!("prune reel {options}"));
         assert_eq!(kept(&cluster), [3, 1]);
     }
     assert_says(&admin.refused(2, "unshare reel"), &["has tags"]);
+    assert_says(&admin.refused(2, "unshare reel --revoke"), &["`review`", "--last-copy"]);
     admin.refused(6, "tag reel pruned 2");
     let cap = admin.ok("grant reel --to agent-1 --version review --reads 9");
     assert_eq!(cluster.agent(1).ok(&format!("cat {cap} a/one")), "a/one");
@@ -114,7 +115,13 @@ fn a_prune_by_age_keeps_the_version_of_that_time_and_says_which() {
     assert_eq!(kept(&cluster), Vec::from_iter((3..=20).rev()));
     assert!(cluster.object("peer-1", "3").exists() && !cluster.object("peer-1", "2").exists());
 
-    assert_eq!(admin.json("prune reel --keep-within 2100-01-01 --keep 2")["kept_from"], 19);
+    for (typed, why) in [("2100-01-01", "in the future"), ("6m", "`mo`"), ("09:00:00", "its date")]
+    {
+        assert_says(&admin.refused(2, &format!("prune reel --keep-within {typed}")), &[why]);
+    }
+    assert_eq!(kept(&cluster).len(), 18);
+    let line = format!("prune reel --keep-within {} --keep 2", date_of(&cluster, 20));
+    assert_eq!(admin.json(&line)["kept_from"], 19);
     assert_eq!(kept(&cluster), [20, 19]);
     admin.refused(2, "prune reel");
 }

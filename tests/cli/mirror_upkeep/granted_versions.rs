@@ -179,7 +179,7 @@ fn a_verification_fails_while_a_mirror_lacks_a_granted_version_that_only_another
     write(cluster.path("reel/plates/a"), noise("retake", 101));
     admin.await_any_mirrors("share reel --name reel");
     cluster.stop("peer-1");
-    admin.ok("mirror add reel --to peer-2 --path plates");
+    assert!(admin.refused(6, "mirror add reel --to peer-2 --path plates").contains("version 1"));
     for _ in 0..2 {
         assert!(admin.refused(6, "mirror verify reel --on peer-2").contains(&cap));
     }

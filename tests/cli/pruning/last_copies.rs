@@ -234,6 +234,18 @@ fn prune_frees_a_narrowed_mirror_only_of_files_that_are_somewhere_else() {
 }
 
 #[test]
+fn no_option_frees_a_narrowed_mirror_of_the_only_copy_of_a_tagged_file() {
+    let (cluster, _) = super::replaced_files::studio(1);
+    let admin = cluster.admin();
+    admin.ok("tag reel final");
+    write(cluster.path("reel/out/frame"), "take 2");
+    admin.ok("share reel --name reel --wait");
+    admin.ok("mirror add reel --to peer-1 --path plates");
+    admin.ok("prune reel --keep 1 --last-copy");
+    assert_eq!(["take 1", "take 2"].map(|it| cluster.object("peer-1", it).exists()), [true, false]);
+}
+
+#[test]
 fn prune_does_not_believe_a_report_of_a_copy_that_is_gone() {
     let cluster = show();
     write(cluster.path("reel/one/cut"), noise("recut", MIB));

@@ -1,7 +1,9 @@
 //! `shares`, `versions`, `prune` and `unshare`.
 
+mod confirmed_copies;
 mod last_copies;
 mod random_archive;
+mod replaced_files;
 
 use std::fs;
 use std::process::Stdio;

@@ -262,7 +262,8 @@ fn a_disk_that_is_mounted_inside_the_folder_stages_and_keeps_its_own_files() {
     assert_eq!(put(&cluster, &cap, &"x".repeat(3 * MIB), "sh1/renders/long").code, 5);
     let counts = || ["staged", "replaced"].map(|kind| kept(&disk.outside, kind).len());
     assert_eq!(counts(), [1, 1]);
-    cluster.admin().ok(&format!("revoke {cap}"));
+    // Its capabilities to read go too, as they keep both versions.
+    cluster.admin().ok("revoke --holder agent-1");
     assert_eq!(disk.run("admin", "prune reel --keep 1 --last-copy").code, 0);
     eventually("both are deleted", || (counts() == [0, 0]).then_some(()));
 }

@@ -110,7 +110,13 @@ fn an_owners_save_behind_the_commit_stays_and_the_share_keeps_the_delivery_until
     assert!(cluster.admin().refused(2, SHARE).contains("out/f"));
     cluster.admin().ok(&format!("{SHARE} --path out/f --allow-revert"));
     assert_eq!(published(&cluster, "out/f"), "a paint fix");
-    eventually("the staged file goes", || (staged() == 0).then_some(()));
+    cluster.admin().ok("prune reel --keep 1");
+    assert_eq!(staged(), 1, "a reader's capability names the delivery's version");
+    cluster.admin().ok("revoke --holder agent-1");
+    eventually("the staged file goes", || {
+        cluster.admin().ok("prune reel --keep 1");
+        (staged() == 0).then_some(())
+    });
 }
 
 #[test]

@@ -172,6 +172,9 @@ fn a_writer_replaces_only_its_own_files_unless_it_may_overwrite_and_says_so() {
     texts.sort();
     assert_eq!(texts, ["four", "one", "three", "two"]);
     cluster.admin().ok("prune reel --keep 1 --last-copy");
+    assert_eq!(replaced().count(), 4, "a reader's capability names each");
+    cluster.admin().ok("revoke --holder agent-1");
+    cluster.admin().ok("prune reel --keep 1 --last-copy");
     assert_eq!(replaced().count(), 0);
 }
 

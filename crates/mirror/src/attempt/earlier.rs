@@ -46,9 +46,12 @@ impl Attempt<'_> {
             let damaged = !is_urgent && retries && round(Lack::Damaged, true).await?;
             Ok::<_, Refusal>((may_fetch && round(Lack::Uncounted, retries).await?) || damaged)
         };
+        // Nor does a first copy of these paths, as its report tells the owner that another mirror can go.
+        let is_first =
+            owes_check && claims.iter().all(|it| it.scope != *scope || it.versions.is_empty());
         let awaits_source = tokio::select! {
             biased;
-            () = moved_on, if !reads => true,
+            () = moved_on, if !reads && !is_first => true,
             awaits_source = rest => awaits_source?,
         };
         let mut memory = self.memory.lock();

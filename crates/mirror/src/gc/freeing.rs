@@ -130,7 +130,8 @@ impl<'a> Freeing<'a> {
     async fn prune_with(&self, leave: Leave, coming: Option<Hashes>) -> Result<Freed, Refusal> {
         let Appointment { share_id, scope, target, .. } = self.appointment.clone();
         let (permits, granted) = (self.permits.clone(), self.granted.clone());
-        let pruning = Pruning { client: self.client, share: self.share, scope, coming, granted };
+        let (client, share, owner) = (self.client, self.share, self.appointment.sponsor.key);
+        let pruning = Pruning { client, share, owner, scope, coming, granted };
         pruning.run(leave, move || permits.offered(share_id, target.version_number)).await
     }
 }

@@ -3,6 +3,7 @@
 //! Without a [`Leave`], a device deletes only what it can see that nothing needs. It keeps the latest
 //! version that it sees whole and all since, and each file that a remaining version has.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use countdown_content::Hashes;
@@ -59,11 +60,11 @@ pub(super) fn deletion(facts: &Facts, is_whole: impl Fn(Hash) -> bool) -> Deleti
 pub(super) struct Marks<'a> {
     /// In the paths that this device holds them for.
     pub needed: Hashes,
-    /// In any path of a recorded version, and of a granted one that has no record.
-    pub named: [&'a Hashes; 2],
-    /// In the version of which a [`Leave::Elsewhere`] has found another copy.
+    /// In any path of a recorded version, and of a kept one that has no record. Of the first kind,
+    /// [`Leave::LastCopy`] leaves just those that a tag or a capability names.
+    pub named: [Cow<'a, Hashes>; 2],
+    /// In the version of which another copy has been found, or which the owner has answered for.
     pub elsewhere: Hashes,
-    pub leave: Leave,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,7 +80,7 @@ impl Marks<'_> {
         let is_named = || self.named.iter().any(|it| it.contains(hash));
         if self.needed.contains(hash) {
             Fate::Needed
-        } else if spares(self.leave) && is_named() && !self.elsewhere.contains(hash) {
+        } else if is_named() && !self.elsewhere.contains(hash) {
             Fate::Spared
         } else {
             Fate::Deleted

@@ -5,14 +5,15 @@ use std::fs::File;
 use std::io::ErrorKind::{QuotaExceeded, StorageFull, TimedOut};
 use std::sync::Arc;
 
-use countdown_client::Client;
+use countdown_client::{Cleared, Client};
 use countdown_content::{Hashes, Library, Manifest};
 use countdown_host::{Turn, files};
 use countdown_model::upkeep::Leave;
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId, SharePath};
 use countdown_publishing::Sharing;
 use countdown_wire::Home;
 
+use super::staying::unpruned;
 use super::sweep::{Freed, Granted, Wants};
 use crate::holding::LocalShare;
 use crate::manifests::MAX_MANIFEST_READS;
@@ -22,15 +23,14 @@ use crate::{ShareRecords, blocking, local, plan};
 const LOCKS: &str = "publishing";
 
 /// Deletes what this device has only for versions of the share that are not kept, as far as
-/// `leave` allows. `scope` is what it should hold. Safe to kill and to repeat.
+/// the deletion is `cleared`. Safe to kill and to repeat.
 /// [`ShareRecords::record`] comes first.
 pub async fn prune(
     client: &Client,
     home: &Home,
     library: Arc<Library>,
     (name, id): (&Name, ShareId),
-    scope: Scope,
-    leave: Leave,
+    cleared: &Cleared,
 ) -> Result<Freed, Refusal> {
     // A `prune` that was killed may have left one, which would keep its version for ever.
     for cap in client.copy_holdings(id).await? {
@@ -39,13 +39,18 @@ pub async fn prune(
     ShareRecords::new(home).follow_group(name).await?;
     let share = &LocalShare { home: home.clone(), library, name: name.clone(), id };
     let granted = find_granted(client, share).await?;
-    Pruning { client, share, scope, coming: None, granted }.run(leave, || None).await
+    let (owner, scope) = (client.group().network().device(), Scope::everything());
+    Pruning { client, share, owner, scope, coming: None, granted }
+        .run(cleared.leave(), || None)
+        .await
 }
 
 /// One [`prune`].
 pub(super) struct Pruning<'a> {
     pub client: &'a Client,
     pub share: &'a LocalShare,
+    /// The owner in whose name the share's history is read.
+    pub owner: DeviceId,
     pub scope: Scope,
     /// The files of the newest version, which must be safe elsewhere. With them the last version that
     /// was fetched goes too, but for those files.
@@ -60,8 +65,8 @@ impl Pruning<'_> {
         leave: Leave,
         offered: impl FnOnce() -> Option<Hash> + Send + 'static,
     ) -> Result<Freed, Refusal> {
-        let Self { client, share: share @ LocalShare { home, name, .. }, scope, coming, granted } =
-            self;
+        let Self { client, share, owner, scope, coming, granted } = self;
+        let LocalShare { home, name, .. } = share;
         let alone = match take_turn(home, name).await {
             // A `share` that was under way would have made the file.
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
@@ -70,7 +75,9 @@ impl Pruning<'_> {
         let versions = client.kept_versions(name.clone()).await?;
         let kept = Vec::from_iter(versions.iter().map(|version| version.root));
         let (view, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-        let leave = leave.as_of(&kept, view.newest.root);
+        let pinned = versions.iter().filter(|it| it.has_holders).map(|it| it.root).collect();
+        let newest = view.newest.root;
+        let leave = leave.as_of(&kept, newest);
         let is_awaited = kept.is_empty()
             && view.publisher == myself.name
             && !client.mirrors(name.clone()).await?.is_empty();
@@ -82,10 +89,19 @@ impl Pruning<'_> {
                 claims => claims?,
             },
         };
+        let unpruned = match kept.is_empty() {
+            true => Vec::new(),
+            false => match unpruned(client, (name, owner), &[SharePath::root()], u32::MAX).await {
+                // The device that appointed this mirror is an owner no more.
+                Err(Refusal::Denied(_)) => Vec::new(),
+                unpruned => unpruned?,
+            },
+        };
         let share = share.clone();
         blocking(move || {
             let LocalShare { home, library, name, id } = &share;
             let (_alone, mut staying) = (alone, HashSet::<Hash>::from_iter(kept.clone()));
+            staying.extend(unpruned);
             if kept.is_empty() {
                 Sharing::new(library).clear_bases(name)?;
             }
@@ -99,13 +115,14 @@ impl Pruning<'_> {
             let mut roots = library.versions(*id)?;
             let offered = offered().filter(|_| !kept.is_empty() && coming.is_none());
             roots.retain(|root| !staying.contains(root) && Some(*root) != offered);
-            Wants { scope, kept, claims, coming, granted }.delete(&share, &roots, leave)
+            Wants { scope, kept, pinned, newest, claims, coming, granted }
+                .delete(&share, &roots, leave)
         })
         .await
     }
 }
 
-/// Reads the manifests of the granted versions that have no record. It stores none, as the disk may be full.
+/// Reads the manifests of the granted and the recent versions that have no record. It stores none, as the disk may be full.
 pub(super) async fn find_granted(client: &Client, share: &LocalShare) -> Result<Granted, Refusal> {
     let kept = client.kept_versions(share.name.clone()).await?;
     let roots = share.work(drop, move |it| {
@@ -114,13 +131,14 @@ pub(super) async fn find_granted(client: &Client, share: &LocalShare) -> Result<
         Ok(if roots.is_empty() || it.own.has_files().map_err(local)? { roots } else { Vec::new() })
     });
     let (mut found, everything) = (Granted::default(), Scope::everything());
-    for root in roots.await? {
+    for (root, is_required) in roots.await? {
         match read_manifest(client, &share.name, root).await {
             // Also beyond the mirror's paths, which may once have been wider.
             Ok(manifest) => {
                 let files = manifest.entries(&everything).filter_map(|(_, it)| it.kind.file());
                 found.files.extend(files.map(|it| it.hash));
             }
+            Err(_) if !is_required => {}
             Err(why) => {
                 tracing::warn!(share = %share.name, version = %root, "cannot get its manifest: {why}");
                 found.missing_manifests.push(root);

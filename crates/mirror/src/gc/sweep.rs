@@ -1,5 +1,6 @@
 //! Carries out the [`plan`] of a deletion on this device's disks.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::io;
 use std::ops::ControlFlow;
@@ -42,6 +43,9 @@ pub(super) struct Wants {
     pub scope: Scope,
     /// The versions that the ledger keeps.
     pub kept: Vec<Hash>,
+    /// Those of them that a tag or a holder's capability names.
+    pub pinned: Vec<Hash>,
+    pub newest: Hash,
     /// What the ledger counts on this device for. Its paths may once have been wider.
     pub claims: Vec<Claims>,
     /// The files of the newest version, if the disk has no room even for its record.
@@ -49,7 +53,7 @@ pub(super) struct Wants {
     pub granted: Granted,
 }
 
-/// The granted versions of which the library has no record.
+/// The granted and the recent versions of which the library has no record.
 #[derive(Clone, Default)]
 pub(super) struct Granted {
     pub files: Hashes,
@@ -72,8 +76,8 @@ pub fn forget(
     leave: Leave,
 ) -> Result<Freed, Refusal> {
     let share = LocalShare { home: home.clone(), library, name: name.clone(), id };
-    let (kept, claims, coming, granted) = Default::default();
-    Wants { scope, kept, claims, coming, granted }.delete(&share, roots, leave)
+    let (kept, pinned, newest, claims, coming, granted) = Default::default();
+    Wants { scope, kept, pinned, newest, claims, coming, granted }.delete(&share, roots, leave)
 }
 
 impl Wants {
@@ -199,7 +203,7 @@ impl Wants {
         delete_files(holding, freed, |top| tops.contains(top), may_go).map_err(local)?;
         gone.into_iter().for_each(|hash| named.remove(hash));
         // With the newest version found elsewhere, those are the files of others that stay.
-        freed.has_withheld |= has_spared && !matches!(leave, Leave::Elsewhere(_));
+        freed.has_withheld |= has_spared && matches!(leave, Leave::None | Leave::Outside(_));
         let staying = HashSet::from_iter(staying.iter().chain(&self.kept).copied());
         Ok(own.tidy(Some(&staying)).map_err(local)?)
     }
@@ -214,8 +218,9 @@ impl Wants {
         let (mut needed, mut elsewhere) =
             (self.coming.clone().unwrap_or_default(), Hashes::default());
         let (recorded, everything) = (HashSet::<_>::from_iter(staying), &Scope::everything());
+        let mut named = Cow::Borrowed(named);
         if self.coming.is_none() && self.scope == *everything {
-            needed = named.clone();
+            needed = Hashes::clone(&named);
         } else {
             library.add_hashes(name, staying, &self.scope, &mut needed)?;
             for Claims { scope, versions } in &self.claims {
@@ -223,13 +228,22 @@ impl Wants {
                     versions.iter().map(|it| it.version.root).filter(|it| recorded.contains(it));
                 library.add_hashes(name, &Vec::from_iter(roots), scope, &mut needed)?;
             }
-            if let Leave::Elsewhere(root) = leave
-                && recorded.contains(&root)
-            {
+            let newest = match leave {
+                Leave::Elsewhere(root) => Some(root),
+                Leave::LastCopy | Leave::Everything => {
+                    let mut pinned = self.pinned.clone();
+                    pinned.retain(|it| recorded.contains(it));
+                    named = Cow::Owned(Hashes::default());
+                    library.add_hashes(name, &pinned, everything, named.to_mut())?;
+                    Some(self.newest)
+                }
+                Leave::None | Leave::Outside(_) => None,
+            };
+            if let Some(root) = newest.filter(|it| recorded.contains(it)) {
                 library.add_hashes(name, &[root], everything, &mut elsewhere)?;
             }
         }
-        Ok(Marks { needed, named: [named, &self.granted.files], elsewhere, leave })
+        Ok(Marks { needed, named: [named, Cow::Borrowed(&self.granted.files)], elsewhere })
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::reports::Reports;
 use crate::awaited::ask_which_are_lacking;
+use crate::second_copy::Apart;
 use crate::tended::FIRST_RETRY;
 
 pub(super) struct Copies<'a> {
@@ -82,8 +83,8 @@ impl<'a> Copies<'a> {
             // It may have restarted at another address.
             let now = self.reports.select(|it| it.peer == mirror.peer).pop();
             let (client, mirror) = (self.reports.client, now.as_ref().unwrap_or(mirror));
-            ask_which_are_lacking(client, mirror, (true, stores), Some(self.folder), &mut left)
-                .await?;
+            let apart = Some(Apart::From(self.folder));
+            ask_which_are_lacking(client, mirror, (true, stores), apart, &mut left).await?;
         }
         let left = HashSet::from_iter(left);
         let copied = HashSet::<_>::from_iter(files.iter().filter(|it| !left.contains(*it)));

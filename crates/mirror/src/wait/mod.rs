@@ -5,6 +5,7 @@ mod files;
 mod nudging;
 mod originals;
 mod reports;
+mod version;
 
 use countdown_client::Client;
 use countdown_model::mirror::{Appointment, CopyState};
@@ -16,6 +17,7 @@ pub use self::nudging::{nudge, unreached};
 pub use self::originals::require_second_copies;
 use self::reports::Reports;
 pub(crate) use self::reports::SILENCE_LIMIT;
+pub use self::version::wait_for_version;
 use crate::upkeep::has_pruned;
 
 /// The copies to wait for.

@@ -1,4 +1,4 @@
-//! The last check of `mirror add`. A mirror that has adopted the shared folder itself has no second copy.
+//! A mirror that has adopted the shared folder itself has no second copy.
 
 use std::ops::ControlFlow;
 
@@ -19,30 +19,58 @@ pub async fn require_second_copies(
     share: &Name,
     peers: &[Name],
 ) -> Result<Vec<Name>, Refusal> {
-    let (mut unchecked, unmarked) = (Vec::new(), mark_of_path(&SharePath::root()));
+    let mut unchecked = Vec::new();
     for mirror in client.mirrors(share.clone()).await?.iter().filter(|it| peers.contains(&it.peer))
     {
-        let Appointment { peer, scope, endpoint, .. } = mirror;
-        let check = Check::Adopted { scope: scope.clone() };
-        let Some(adopted) = client.check_copy(endpoint.as_ref(), share, check).await? else {
-            continue;
+        let peer = &mirror.peer;
+        let has = match adoption(client, home, mirror).await? {
+            Adoption::NoneOrInPlace | Adoption::Apart => continue,
+            Adoption::Uncompared => {
+                unchecked.push(peer.clone());
+                continue;
+            }
+            Adoption::MayBeOriginals => "may have",
+            Adoption::Originals => "has",
         };
-        let Some(shared) = originals(client, home, mirror).await? else {
-            unchecked.push(peer.clone());
-            continue;
-        };
-        let cannot_tell =
-            !shared.is_empty() && [&adopted, &shared].iter().any(|it| it.contains(&unmarked));
-        if cannot_tell || !adopted.is_disjoint(&shared) {
-            let has = if cannot_tell { "may have" } else { "has" };
-            return Err(Refusal::Unavailable(format!(
-                "`{peer}` mirrors `{share}`, but {has} adopted the shared files themselves, and then has no \
-                 second copy. `countdown share --wait` has it store one; if it need only serve them, run \
-                 `countdown mirror adopt {share} FOLDER --in-place` there"
-            )));
-        }
+        return Err(Refusal::Unavailable(format!(
+            "`{peer}` mirrors `{share}`, but {has} adopted the shared files themselves, and then has no \
+             second copy. `countdown share --wait` has it store one; if it need only serve them, run \
+             `countdown mirror adopt {share} FOLDER --in-place` there"
+        )));
     }
     Ok(unchecked)
+}
+
+/// What a mirror has adopted as a second copy.
+pub(super) enum Adoption {
+    NoneOrInPlace,
+    Apart,
+    /// The publisher does not answer.
+    Uncompared,
+    MayBeOriginals,
+    Originals,
+}
+
+pub(super) async fn adoption(
+    client: &Client,
+    home: &Home,
+    mirror @ Appointment { share, scope, endpoint, .. }: &Appointment,
+) -> Result<Adoption, Refusal> {
+    let check = Check::Adopted { scope: scope.clone() };
+    let Some(adopted) = client.check_copy(endpoint.as_ref(), share, check).await? else {
+        return Ok(Adoption::NoneOrInPlace);
+    };
+    let Some(shared) = originals(client, home, mirror).await? else {
+        return Ok(Adoption::Uncompared);
+    };
+    let unmarked = mark_of_path(&SharePath::root());
+    Ok(if !shared.is_empty() && [&adopted, &shared].iter().any(|it| it.contains(&unmarked)) {
+        Adoption::MayBeOriginals
+    } else if adopted.is_disjoint(&shared) {
+        Adoption::Apart
+    } else {
+        Adoption::Originals
+    })
 }
 
 /// This device need not be serving.

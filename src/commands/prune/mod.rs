@@ -1,5 +1,7 @@
 //! `prune` and `unshare`: giving disk back, but never a share's last copy unasked.
 
+mod replaced;
+
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
@@ -9,18 +11,19 @@ use countdown_mirror::{
     ShareRecords, Wanted, ask_for_missing_manifests, ask_what_is_set_aside, describe_other_groups,
     fetched_folder, find_other_groups, in_stores, other_groups_folders, wait_for_copies,
 };
-use countdown_model::history::{Asker, Search, VersionName};
+use countdown_model::history::{Asker, Chosen, Search, VersionName};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::query::{KeptVersion, ShareView};
-use countdown_model::upkeep::Leave;
-use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
+use countdown_model::{Hash, Name, Refusal, SharePath};
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
 
+use self::replaced::Replaced;
 use super::revoke::describe;
-use super::version::{dated, unix_ms};
+use super::typed_time::TypedTime;
+use super::version::dated;
 use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::shown;
@@ -35,9 +38,9 @@ pub struct Prune {
     #[arg(long, value_name = "N", group = "kept")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MISSED_VERSIONS as u64))]
     keep: Option<u64>,
-    /// Keep each version that was the newest at some time within this age, such as 7d, or since a date
-    #[arg(long, value_name = "AGE", group = "kept", value_parser = unix_ms)]
-    keep_within: Option<u64>,
+    /// Keep each version that was the newest at some time within this age, such as 12h, 7d or 6mo, or since a date
+    #[arg(long, value_name = "AGE", group = "kept", value_parser = TypedTime::read_for_deletion)]
+    keep_within: Option<TypedTime>,
     /// List the versions that would go, and delete nothing
     #[arg(long)]
     dry_run: bool,
@@ -50,10 +53,10 @@ pub struct Prune {
 pub struct Unshare {
     /// The share
     share: Name,
-    /// Revoke its live capabilities and delete its tags, rather than refuse
+    /// Revoke its live capabilities and delete the tags of its newest version, rather than refuse
     #[arg(long)]
     revoke: bool,
-    /// Go ahead even if the mirrors have the only copy
+    /// Go ahead even if the mirrors have the only copy, also of a tagged version
     #[arg(long)]
     last_copy: bool,
 }
@@ -64,7 +67,7 @@ impl Prune {
         let (share, kept) =
             tokio::try_join!(client.share(name.clone()), client.kept_versions(name.clone()))?;
         let number = |kept: &KeptVersion| kept.view.map(|view| view.number);
-        let cut = self.cut(&client, &share, context.out).await?;
+        let cut = self.cut(&client, &share, &kept, context.out).await?;
         if self.dry_run && share.unconfirmed.is_some() {
             let why =
                 format!("`{name}` was not shared since the restore, so nothing can be pruned");
@@ -94,33 +97,51 @@ impl Prune {
         } else {
             format!("pruned {name} to {}; {freed}", counted(left.len() as u64, "version"))
         };
-        let value = json!({"share": name, "kept": left.len(), "kept_from": cut.oldest(), "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
+        let value = json!({"share": name, "kept": left.len(), "kept_from": cut.oldest(), "freed_bytes": freed.bytes, "kept_replaced_bytes": freed.replaced, "mirrors": freed.mirrors});
         context.out.result(&value, text)
     }
 
     /// A time only chooses a version, here and once. The group is then asked by that one's number.
-    async fn cut(&self, client: &Client, share: &ShareView, out: Output) -> Result<Cut> {
-        let counted =
-            Cut { deletion: Deletion::Prune { keep: self.keep.unwrap_or(1) }, as_of: share.number };
-        let Some(since) = self.keep_within.filter(|_| !share.ended) else { return Ok(counted) };
-        let oldest = match client.choose(share.name.clone(), VersionName::At(since)).await {
-            Ok(chosen) => {
-                out.note(format_args!(
-                    "at {}, the newest was {}; it and all later ones stay",
-                    time(since),
-                    dated(chosen)
+    async fn cut(
+        &self,
+        client: &Client,
+        share: &ShareView,
+        kept: &[KeptVersion],
+        out: Output,
+    ) -> Result<Cut> {
+        let counted = Cut::keeping(self.keep.unwrap_or(1), share, kept);
+        let Some(typed) = self.keep_within.filter(|_| !share.ended) else { return Ok(counted) };
+        typed.require_past(client, &share.name).await?;
+        if !self.dry_run && !typed.is_borne_out(client, &share.name).await? {
+            // A prune that keeps every version leaves a record with the group's time.
+            let keeping_all = client.clear_as_of(share.name.clone(), counted.deletion, 1).await?;
+            client.delete(&keeping_all).await?;
+            if !typed.is_borne_out(client, &share.name).await? {
+                bail!(Refusal::BadInput(
+                    "this device's clock is ahead of the grantors', so no version was deleted; set the \
+                     clocks, or give a date"
+                        .into()
                 ));
-                chosen.number
             }
-            Err(Refusal::NoSuchName(_)) => {
-                out.note(format_args!(
-                    "no version is known to be from before {}, so all stay",
-                    time(since)
-                ));
-                1
-            }
-            Err(refusal) => bail!(refusal),
+        }
+        let since = typed.first;
+        let chosen = match client.choose(share.name.clone(), VersionName::At(since)).await {
+            // The group has no record of a version that no mirror held under release 0.7.
+            Err(Refusal::NoSuchName(_)) => last_kept_before(since, kept),
+            chosen => Some(chosen?),
         };
+        match chosen {
+            Some(chosen) => out.note(format_args!(
+                "at {}, the newest was {}; it and all later ones stay",
+                time(since),
+                dated(chosen)
+            )),
+            None => out.note(format_args!(
+                "no version is known to be from before {}, so all stay",
+                time(since)
+            )),
+        }
+        let oldest = chosen.map_or(1, |it| it.number);
         Ok(Cut { deletion: Deletion::Prune { keep: 1 }, as_of: oldest.min(counted.oldest()) })
     }
 
@@ -183,15 +204,20 @@ impl Prune {
             client.delete(&cleared).await?;
             let caches = client.on_demand_mirrors(name.clone()).await?;
             on_demand::refresh(client, name, &caches, "free its disk", context.out).await;
-            if let Some(area) = countdown_receiver::areas(client, &context.home)?.remove(name) {
-                // A restored group has its first share from another group.
-                let (group, first) = (client.group().roster().group, client.origin(0).await?);
-                bytes += area.prune(client, first.group != group).await?;
+            let replaced = Replaced::delete_unnamed(context, client, share).await?;
+            let freed = free(context, client, name, &cleared).await;
+            let is_last = match &freed {
+                Ok(freed) => !(freed.has_withheld && tries.has_another().await?),
+                Err(_) => true,
+            };
+            let replaced = replaced.delete_copied(client, name).await;
+            if is_last {
+                replaced.note_kept(context.out);
             }
-            let freed = free(context, client, name, cleared.leave()).await?;
-            bytes += freed.bytes;
-            if !(freed.has_withheld && tries.has_another().await?) {
-                return Ok(Freed { bytes, ..freed });
+            let freed = freed?;
+            bytes += replaced.freed + freed.bytes;
+            if is_last {
+                return Ok(Freed { bytes, replaced: replaced.kept_bytes(), ..freed });
             }
         }
     }
@@ -205,11 +231,35 @@ struct Cut {
 }
 
 impl Cut {
+    /// Leaves the newest `keep` versions. A restore leaves numbers that no version has, and those do not count.
+    fn keeping(keep: u64, share: &ShareView, kept: &[KeptVersion]) -> Self {
+        let by_number = Self { deletion: Deletion::Prune { keep }, as_of: share.number };
+        let mut numbers = Vec::from_iter(kept.iter().filter_map(|it| Some(it.view?.number)));
+        numbers.sort_unstable();
+        let oldest = numbers.into_iter().rev().take(keep as usize).next_back();
+        let is_before_a_restore = |oldest| share.ancestors.iter().any(|it| oldest < it.1);
+        match oldest.filter(|it| *it < by_number.oldest() && is_before_a_restore(*it)) {
+            Some(as_of) => Self { deletion: Deletion::Prune { keep: 1 }, as_of },
+            None => by_number,
+        }
+    }
+
     /// The number of the first version that stays for its age.
     fn oldest(self) -> u64 {
         let Deletion::Prune { keep } = self.deletion else { return self.as_of };
         self.as_of.saturating_sub(keep) + 1
     }
+}
+
+/// The `kept` version before the first that is dated later than `since`.
+fn last_kept_before(since: u64, kept: &[KeptVersion]) -> Option<Chosen> {
+    let dated = kept.iter().filter_map(|it| {
+        let unix_ms = Some(it.published.as_ref()?.unix_ms);
+        Some(Chosen { number: it.view?.number, root: it.root, unix_ms })
+    });
+    let mut dated = Vec::from_iter(dated);
+    dated.sort_by_key(|it| it.number);
+    dated.into_iter().take_while(|it| it.unix_ms <= Some(since)).last()
 }
 
 /// While owners publish in turn, no peer may have all of the very newest version. So a search for
@@ -239,6 +289,9 @@ impl Unshare {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, name) = (context.client()?, self.share);
         let deletion = Deletion::Unshare { revoke: self.revoke };
+        if self.revoke && !self.last_copy {
+            require_no_earlier_tag(&client, &name).await?;
+        }
         let cleared = if self.last_copy {
             Cleared::to_take_last_copy(name.clone(), deletion)
         } else {
@@ -251,7 +304,7 @@ impl Unshare {
             context.out.note(describe(&receipt));
         }
         on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
-        let freed = free(context, &client, &name, cleared.leave()).await?.unless_withheld()?;
+        let freed = free(context, &client, &name, &cleared).await?.unless_withheld()?;
         require_no_other_groups_copy(context, &client, &name).await?;
         let value = json!({
             "share": name,
@@ -262,6 +315,22 @@ impl Unshare {
         });
         context.out.result(&value, format_args!("unshared {name}; {freed}"))
     }
+}
+
+/// The copy that an unshare counts on has only the newest version.
+async fn require_no_earlier_tag(client: &Client, share: &Name) -> Result<()> {
+    let (view, tags) = tokio::try_join!(client.share(share.clone()), client.tags(share.clone()))?;
+    let mut earlier = tags.iter().filter(|it| it.version.root != view.newest.root);
+    let Some(first) = earlier.next() else { return Ok(()) };
+    let more = match earlier.count() {
+        0 => String::new(),
+        more => format!(" and {more} more"),
+    };
+    bail!(Refusal::BadInput(format!(
+        "the mirrors may have the last copy of what the tag `{}`{more} of `{share}` keeps; nothing was \
+         deleted. Delete those tags first, or add --last-copy",
+        first.name
+    )))
 }
 
 /// Such a copy holds on to the disk of the files that it has.
@@ -333,6 +402,8 @@ async fn clear_once_copied(
 struct Freed {
     /// By this command. What this device has as a mirror is not counted.
     bytes: u64,
+    /// The bytes of the replaced files that stay.
+    replaced: u64,
     mirrors: Vec<Name>,
     /// Whether this device has kept files that may be the last copy.
     has_withheld: bool,
@@ -360,7 +431,7 @@ impl std::fmt::Display for Freed {
 }
 
 /// Deletes what the ledger no longer keeps, here and on the mirrors.
-async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> Result<Freed> {
+async fn free(context: &Context, client: &Client, name: &Name, cleared: &Cleared) -> Result<Freed> {
     let (share, mirrors, myself) = tokio::try_join!(
         client.share(name.clone()),
         client.mirrors(name.clone()),
@@ -385,9 +456,8 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
         }
         ShareRecords::new(&context.home).record(client, name, share.id, &share.creator).await?;
         let library = Arc::new(context.library()?);
-        let (home, all) = (&context.home, Scope::everything());
-        let freed = countdown_mirror::prune(client, home, library, (name, share.id), all, leave);
-        Ok(freed.await?)
+        Ok(countdown_mirror::prune(client, &context.home, library, (name, share.id), cleared)
+            .await?)
     };
     let mut here = free_here().await?;
     let mut bytes = here.bytes;
@@ -417,5 +487,26 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
                    serving peer has; start that peer, or revoke the capabilities";
         bail!(Refusal::Unavailable(why.into()));
     }
-    Ok(Freed { bytes, mirrors, has_withheld: here.has_withheld })
+    Ok(Freed { bytes, replaced: 0, mirrors, has_withheld: here.has_withheld })
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::command::Version;
+    use countdown_model::history::Publication;
+    use countdown_model::query::VersionView;
+
+    use super::*;
+
+    #[test]
+    fn the_cut_falls_back_on_the_last_kept_version_before_the_first_later_date() {
+        let kept = [(9, 40), (2, 20), (7, 90), (1, 10)].map(|(number, unix_ms)| {
+            let (root, grants, has_holders, is_tagged, mirrors, is_lost) = Default::default();
+            let view = Some(VersionView { number, version: Version { root, files: 1, bytes: 1 } });
+            let published = Some(Publication { unix_ms, by: "owner".parse().unwrap() });
+            KeptVersion { root, view, published, grants, has_holders, is_tagged, mirrors, is_lost }
+        });
+        let cut = |since| last_kept_before(since, &kept).map(|it| it.number);
+        assert_eq!([5, 10, 50, 90].map(cut), [None, Some(1), Some(2), Some(9)]);
+    }
 }

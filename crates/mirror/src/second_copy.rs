@@ -1,0 +1,46 @@
+//! Asks whether a mirror holds some files now, in a copy that is not the original. A count in the ledger is no answer.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use countdown_client::Client;
+use countdown_model::Refusal;
+use countdown_model::mirror::Appointment;
+use countdown_model::upkeep::AwaitedFile;
+
+use crate::awaited::ask_which_are_lacking;
+
+/// What tells a mirror's copy from the original, where the mirror has adopted a folder.
+#[derive(Clone, Copy)]
+pub(crate) enum Apart<'a> {
+    /// It is not the very file that this shared folder has.
+    From(&'a Path),
+    /// It lies in the mirror's store.
+    InStore,
+}
+
+/// Those of `files` that `mirror` does not serve from a copy which is `apart`. With `None`, any of its copies counts.
+/// If it `stores`, it first copies those that it has only in an adopted folder.
+pub(crate) async fn lacking_second_copy<'a>(
+    client: &Client,
+    mirror: &Appointment,
+    apart: Option<Apart<'_>>,
+    stores: bool,
+    files: &[&'a AwaitedFile],
+) -> Result<Vec<&'a AwaitedFile>, Refusal> {
+    let (mut held, mut rest): (Vec<_>, Vec<_>) =
+        files.iter().partition(|it| mirror.scope.covers(&it.path));
+    if held.is_empty() {
+        return Ok(rest);
+    }
+    let mut lacking = held.clone();
+    ask_which_are_lacking(client, mirror, (true, false), None, &mut lacking).await?;
+    let unheld = HashSet::<_>::from_iter(lacking.iter().copied());
+    held.retain(|it| !unheld.contains(it));
+    rest.append(&mut lacking);
+    if apart.is_some() && !held.is_empty() {
+        ask_which_are_lacking(client, mirror, (true, stores), apart, &mut held).await?;
+        rest.append(&mut held);
+    }
+    Ok(rest)
+}
