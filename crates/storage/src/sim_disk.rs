@@ -47,6 +47,8 @@ struct Drive {
     /// The shortest and the longest wait of a job.
     latency: (Duration, Duration),
     full: bool,
+    /// A crash lets no job begin.
+    dies_at_once: bool,
 }
 
 /// A name removed, and a name given to a file, in one atomic step.
@@ -80,6 +82,7 @@ impl SimDrive {
             sizes: SIZES,
             latency: (Duration::ZERO, Duration::from_millis(1)),
             full: false,
+            dies_at_once: false,
         })))
     }
 
@@ -95,7 +98,8 @@ impl SimDrive {
             if Lane::PREVIEWS.contains(&lane) && drive.lanes[lane as usize].is_empty() {
                 continue;
             }
-            drive.fuse = Some(drive.random.random_range(0..12));
+            let calls = drive.random.random_range(0..12);
+            drive.fuse = Some(if drive.dies_at_once { 0 } else { calls });
             let job = drive.lanes[lane as usize].pop_front();
             drop(drive);
             job.into_iter().for_each(|job| job());
@@ -169,6 +173,11 @@ impl SimDrive {
     /// come between them.
     pub fn overlap_syncs(&self) {
         self.0.lock().sizes.preview = SIZES.segment as usize / 2;
+    }
+
+    /// From now on a crash loses every write that waits, where it would most often finish the first.
+    pub fn die_at_once(&self) {
+        self.0.lock().dies_at_once = true;
     }
 
     /// Each job waits up to this long. The default is a millisecond.

@@ -12,6 +12,8 @@
 mod advances;
 mod caches;
 mod checker;
+#[cfg(test)]
+mod crashes;
 mod dice;
 #[cfg(test)]
 mod farm;

@@ -17,7 +17,7 @@ use crate::versions::{self, take};
 use crate::world::World;
 use crate::{Checked, caches};
 
-fn founded(seed: u64) -> (World, Arc<Holders>) {
+pub fn founded(seed: u64) -> (World, Arc<Holders>) {
     let mut world = World::new(seed);
     let holders = world.set_up().unwrap();
     pass(&mut world, 100);
@@ -28,30 +28,30 @@ pub fn pass(world: &mut World, milliseconds: u64) {
     try_to_pass(world, milliseconds).unwrap();
 }
 
-fn try_to_pass(world: &mut World, milliseconds: u64) -> Checked {
+pub fn try_to_pass(world: &mut World, milliseconds: u64) -> Checked {
     let end = world.now + milliseconds;
     world.wait_until("time to pass", |world| world.now >= end)
 }
 
-fn change(world: &mut World, holders: &Holders, change: Change) {
+pub fn change(world: &mut World, holders: &Holders, change: Change) {
     world.begin_change(change, holders.admin.group(), None);
     world.wait_until("the change", |world| world.pending.is_none()).unwrap();
 }
 
-fn grant(world: &mut World, holders: &Arc<Holders>) -> CapId {
+pub fn grant(world: &mut World, holders: &Arc<Holders>) -> CapId {
     let holders = holders.clone();
     let grant = async move { holders.grant(0, 1).await.map_err(|refusal| refusal.to_string()) };
     world.perform("a grant", grant).unwrap()
 }
 
-fn revoke(world: &mut World, holders: &Arc<Holders>, cap: CapId) {
+pub fn revoke(world: &mut World, holders: &Arc<Holders>, cap: CapId) {
     let holders = holders.clone();
     let revocation = world.holders.runtime.spawn(async move { holders.revoke(cap).await });
     world.wait_until("a revocation", |_| revocation.is_finished()).unwrap();
     assert!(world.checker.lock().is_revoked(cap));
 }
 
-fn reboot_from(machine: &mut Machine, backup: Backup) {
+pub fn reboot_from(machine: &mut Machine, backup: Backup) {
     machine.kill(false);
     machine.grantor_mut().drive.restore(backup.data);
     *machine.home.roster.lock() = backup.roster;

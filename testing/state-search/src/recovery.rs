@@ -3,12 +3,13 @@
 //!
 //! Raft is written out small in `raft`, changes of members in `members`, a recovering replica's
 //! questions in `survey`. Homes that move or are vouched for are in `homes`, over the grantor's own
-//! [`Starts`] and its rule of vouching.
+//! [`Starts`] and its rule of vouching. What a crash loses is in `disks`.
 //!
 //! An old disk holds any beginning of the replica's log. A removed member keeps its disk, and goes
-//! on acting as if it was never told. Left out: snapshots, a restart with a witness, which
-//! changes nothing that is modelled, and rosters, which only make a replica wait for more members.
+//! on acting as if it was never told. Left out: snapshots, and rosters, which only make a replica
+//! wait for more members.
 
+mod disks;
 mod homes;
 mod members;
 mod raft;
@@ -36,6 +37,8 @@ pub struct Bounds {
     pub old_disks: u8,
     /// Reboots that keep the disk and lose its witness.
     pub reboots: u8,
+    /// Restarts that keep the witness, and lose what was not yet stored.
+    pub crashes: u8,
     /// Of a spare replica, or of one that was removed and not barred.
     pub additions: u8,
     pub removals: u8,
@@ -77,6 +80,10 @@ pub enum Bug {
     /// A member answers one that it does not know, and does not store its start. In release 0.5 one
     /// that was not trusted did so.
     IgnoresStrangersStart { if_trusted: bool },
+    /// Entries are acknowledged from a file that lacks the hints, as in release 0.8.
+    Previews,
+    /// A sole voter sends a change of members that it has not stored, as in release 0.8.
+    SoleVoterSendsFirst,
 }
 
 pub struct Recovery {
@@ -122,6 +129,9 @@ pub enum Disk {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Write(usize),
+    /// A leader's disk catches up with its entries.
+    Sync(usize),
+    Crash(usize),
     Change(usize, Change),
     Replicate(usize, usize),
     Campaign(usize),
@@ -165,6 +175,7 @@ impl Recovery {
 
     fn come_back(&self, state: &mut State, me: usize, disk: Disk) -> Option<()> {
         let records_starts = self.records_starts(state);
+        state.store(me);
         let (left, replica) = (&mut state.left, &mut state.replicas[me]);
         spend(if disk == Disk::Current { &mut left.reboots } else { &mut left.old_disks })?;
         if let Some(home) = &mut replica.home {
@@ -192,7 +203,8 @@ impl Model for Recovery {
         let log = vec![Entry { term: 1, leader: 0, kind }];
         let (role, starts) = (Role::Follower, Starts::of_founder());
         let home = (self.bounds.vouches > 0).then(Home::default);
-        let spare = Replica { term: 0, log: Vec::new(), role, starts, proposed: None, home };
+        let (proposed, stored) = (None, None);
+        let spare = Replica { term: 0, log: Vec::new(), role, starts, proposed, home, stored };
         let founder = Replica { term: 1, log: log.clone(), ..spare.clone() };
         let mut replicas = vec![founder; self.founders];
         replicas.resize(self.founders + usize::from(self.bounds.additions), spare);
@@ -222,6 +234,10 @@ impl Model for Recovery {
                 Role::Asking(..) => actions.push(Action::AskNext(me)),
                 Role::Copying { .. } => actions.push(Action::Copy(me)),
             }
+            if usize::from(replica.stored_entries()) < replica.log.len() {
+                actions.push(Action::Sync(me));
+            }
+            actions.extend(replica.stored.as_ref().map(|_| Action::Crash(me)));
             if state.left.old_disks > 0 && !replica.log.is_empty() {
                 let old = (0..=replica.log.len()).map(Disk::Old);
                 actions.extend(old.map(|disk| Action::ComeBack(me, disk)));
@@ -248,7 +264,9 @@ impl Model for Recovery {
                 state.append(me, Kind::Write)?;
             }
             Action::Change(me, change) => state.change(me, change)?,
-            Action::Replicate(me, to) => state.replicate(me, to)?,
+            Action::Sync(me) => self.store_entries(&mut state, me),
+            Action::Crash(me) => self.crash(&mut state, me)?,
+            Action::Replicate(me, to) => self.replicate(&mut state, me, to)?,
             Action::Campaign(me) => state.campaign(me)?,
             Action::AskForVote(me, of) => state.ask_for_vote(me, of)?,
             Action::ComeBack(me, disk) => self.come_back(&mut state, me, disk)?,
@@ -264,7 +282,7 @@ impl Model for Recovery {
             }
             Action::AskNext(me) => self.ask_next(&mut state, me)?,
             Action::Copy(me) => {
-                state.copy(me)?;
+                self.copy(&mut state, me)?;
                 self.note_if_at_work(&mut state, me);
             }
         }
@@ -286,9 +304,9 @@ impl Model for Recovery {
             Property::<Self>::sometimes("all recover, and every change is made", |model, state| {
                 let Bounds { old_disks, reboots, additions, removals, tombstones, .. } = state.left;
                 let entombed = members::tombstones(&state.acknowledged).len();
-                let Bounds { moves, returns, upgrades, vouches, .. } = state.left;
+                let Bounds { moves, returns, upgrades, vouches, crashes, .. } = state.left;
                 [old_disks, reboots, additions, removals, tombstones] == [0; 5]
-                    && [moves, returns, upgrades, vouches] == [0; 4]
+                    && [moves, returns, upgrades, vouches, crashes] == [0; 5]
                     && entombed == usize::from(model.bounds.tombstones)
                     && state.acknowledged.len() > 1
                     && state.replicas.iter().all(Replica::is_trusted)
@@ -311,6 +329,7 @@ impl Recovery {
         let Replica { starts, proposed, .. } = &mut state.replicas[me];
         if records && !proposed.is_some_and(|start| starts.is_newest(device(me), start)) {
             *proposed = Some(starts.propose(device(me), random.into()));
+            state.store(me);
         }
     }
 }
@@ -324,10 +343,14 @@ impl State {
     }
 
     fn tell_starts(&mut self, from: usize, to: usize) {
+        let is_news = |heard: &Starts| self.replicas[to].starts.clone().merge(heard);
+        if self.left.crashes > 0 && is_news(&self.replicas[from].starts) {
+            self.run_ahead_of_disk(to);
+        }
         let Ok([from, hearer]) = self.replicas.get_disjoint_mut([from, to]) else { return };
         hearer.starts.merge(&from.starts);
         if hearer.is_trusted() && hearer.starts.is_superseded(device(to)) {
-            hearer.role = Role::Recovering;
+            (hearer.role, hearer.stored) = (Role::Recovering, None);
         }
     }
 }

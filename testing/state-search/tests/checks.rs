@@ -16,6 +16,7 @@ const CALM: Bounds = Bounds {
     elections: 1,
     old_disks: 0,
     reboots: 0,
+    crashes: 0,
     additions: 0,
     removals: 0,
     tombstones: 0,

@@ -12,6 +12,7 @@ const ONE_OLD_DISK: Bounds = Bounds {
     elections: 1,
     old_disks: 1,
     reboots: 0,
+    crashes: 0,
     additions: 0,
     removals: 0,
     tombstones: 0,
@@ -358,4 +359,56 @@ fn each_part_of_the_rule_of_starts_is_needed() {
         let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
         println!("{bug:?}: an entry is lost in {} steps: {steps:?}", steps.len());
     }
+}
+
+/// The same, with a restart that loses what was not stored.
+fn crashing(bounds: Bounds) -> Bounds {
+    Bounds { crashes: 1, ..bounds }
+}
+
+#[test]
+fn a_crash_forgets_no_move_unless_previews_stand_in_for_the_log() {
+    let bounds = crashing(Bounds { writes: 1, ..MOVE });
+    holds(3, bounds);
+    let model = Recovery { bug: Some(Bug::Previews), ..plain(3, bounds) };
+    let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
+    println!("an entry is lost in {} steps: {steps:?}", steps.len());
+}
+
+#[test]
+fn a_sole_voter_that_crashes_as_it_grows_loses_nothing_unless_it_sends_first() {
+    for bounds in [ADDITION, Bounds { additions: 1, ..MOVE }].map(crashing) {
+        holds(1, bounds);
+        let model = Recovery { bug: Some(Bug::SoleVoterSendsFirst), ..plain(1, bounds) };
+        let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
+        println!("an entry is lost in {} steps: {steps:?}", steps.len());
+    }
+}
+
+#[test]
+fn a_leader_that_crashes_with_entries_sent_loses_nothing() {
+    holds(3, crashing(ONE_OLD_DISK));
+    holds_with(AtOnce, 3, crashing(REMOVAL));
+    holds_with(AtOnce, 2, crashing(ADDITION));
+    holds_with(AtOnce, 3, crashing(Bounds { elections: 0, ..VOUCHED_MOVE }));
+}
+
+#[test]
+#[ignore = "a long search"]
+fn a_crash_loses_nothing_beside_the_other_faults() {
+    for (founders, bounds) in [
+        (1, GROWTH),
+        (1, Bounds { additions: 1, ..VOUCHED_MOVE }),
+        (1, Bounds { old_disks: 0, reboots: 1, vouches: 1, ..ADDITION }),
+        (2, Bounds { additions: 1, ..MOVE }),
+        (3, Bounds { reboots: 1, ..ONE_OLD_DISK }),
+        (3, Bounds { reboots: 1, ..MOVE }),
+        (3, Bounds { removals: 1, ..MOVE }),
+        (3, VOUCHED_MOVE),
+        (3, Bounds { elections: 0, ..REPLACEMENT }),
+        (5, Bounds { elections: 0, writes: 1, ..MOVE }),
+    ] {
+        holds_with(AtOnce, founders, crashing(bounds));
+    }
+    holds(3, Bounds { crashes: 2, ..MOVE });
 }

@@ -176,6 +176,7 @@ impl Recovery {
     /// The replica stops, and a copy of its home starts on a machine that has no witness.
     pub(super) fn move_home(&self, state: &mut State, me: usize, how: Departure) -> Option<()> {
         spend(&mut state.left.moves)?;
+        state.store(me);
         let replica = &mut state.replicas[me];
         replica.is_trusted().then_some(())?;
         if let Some(home) = replica.home.as_mut().filter(|_| how == Departure::Prepared) {
@@ -195,6 +196,7 @@ impl Recovery {
     /// The member's machine goes off, and the one that has the home `which` starts in its place.
     pub(super) fn start_old_home(&self, state: &mut State, which: usize) -> Option<()> {
         spend(&mut state.left.returns)?;
+        state.store(state.left_behind[which].0);
         let (me, old) = &mut state.left_behind[which];
         let (me, running) = (*me, &mut state.replicas[*me]);
         running.restart(me, running.is_trusted());
@@ -211,6 +213,7 @@ impl Recovery {
     /// The replica restarts with `--vouch`.
     pub(super) fn vouch(&self, state: &mut State, me: usize) -> Option<()> {
         spend(&mut state.left.vouches)?;
+        state.store(me);
         let records_starts = self.records_starts(state);
         let needs_no_proof = state.left.upgrades > 0 || self.bug == Some(Bug::VouchesAnywhere);
         let replica = &mut state.replicas[me];
@@ -239,6 +242,7 @@ impl Recovery {
     /// All stop, and start with this release.
     pub(super) fn upgrade(&self, state: &mut State) -> Option<()> {
         spend(&mut state.left.upgrades)?;
+        (0..state.replicas.len()).for_each(|me| state.store(me));
         let left_behind = state.left_behind.iter_mut().map(|(me, home)| (*me, home));
         for (me, home) in state.replicas.iter_mut().enumerate().chain(left_behind) {
             let is_believed = self.bug == Some(Bug::TrustsOldWitness);

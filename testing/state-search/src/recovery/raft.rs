@@ -5,10 +5,11 @@ use countdown_grantor::recovery_rule::LogEnd;
 use countdown_grantor::starts::{Ballot, Start, Starts};
 use countdown_model::DeviceId;
 
+use super::disks::Stored;
 use super::homes::Home;
 use super::members::{self, Set};
 use super::survey::Answer;
-use super::{State, spend};
+use super::{Recovery, State, spend};
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Entry {
@@ -40,6 +41,8 @@ pub struct Replica {
     pub proposed: Option<Start>,
     /// `None` in a search with no vouching, where it would only multiply the states.
     pub home: Option<Home>,
+    /// `None` if its disk has all of this.
+    pub stored: Option<Stored>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -72,6 +75,10 @@ impl Replica {
         self.log.last().map(|last| LogEnd { term: last.term.into(), position })
     }
 
+    pub fn stored_entries(&self) -> u8 {
+        self.stored.as_ref().map_or(self.log.len() as u8, |it| it.entries)
+    }
+
     pub fn is_trusted(&self) -> bool {
         matches!(self.role, Role::Follower | Role::Candidate(..) | Role::Leader(_))
     }
@@ -101,37 +108,45 @@ impl Replica {
     }
 }
 
-impl State {
-    pub(super) fn append(&mut self, leader: usize, kind: Kind) -> Option<()> {
-        let Replica { term, log, role: Role::Leader(matched), .. } = &mut self.replicas[leader]
-        else {
-            return None;
-        };
-        log.push(Entry { term: *term, leader: leader as u8, kind });
-        matched[leader] = log.len() as u8;
-        self.acknowledge_commit_of(leader);
-        Some(())
-    }
-
-    pub(super) fn replicate(&mut self, leader: usize, to: usize) -> Option<()> {
-        self.named_by(leader).contains(to).then_some(())?;
-        if !self.exchange_starts(leader, to) {
+impl Recovery {
+    pub(super) fn replicate(&self, state: &mut State, leader: usize, to: usize) -> Option<()> {
+        state.named_by(leader).contains(to).then_some(())?;
+        if !state.exchange_starts(leader, to) {
             return Some(());
         }
-        let [from, follower] = self.replicas.get_disjoint_mut([leader, to]).ok()?;
+        self.prepare_to_send(state, leader);
+        let [from, follower] = state.replicas.get_disjoint_mut([leader, to]).ok()?;
         let Role::Leader(matched) = &mut from.role else { return None };
         (follower.is_trusted() && follower.term <= from.term).then_some(())?;
+        if follower.term < from.term {
+            follower.stored = None;
+        }
+        let has_them = follower.log.starts_with(&from.log);
         (follower.term, follower.role) = (from.term, Role::Follower);
         follower.merge(&from.log);
         matched[to] = from.log.len() as u8;
-        self.acknowledge_commit_of(leader);
+        if !has_them {
+            self.store_entries(state, to);
+        }
+        state.acknowledge_commit_of(leader);
+        Some(())
+    }
+}
+
+impl State {
+    pub(super) fn append(&mut self, leader: usize, kind: Kind) -> Option<()> {
+        self.replicas[leader].is_leader().then_some(())?;
+        self.run_ahead_of_disk(leader);
+        let Replica { term, log, .. } = &mut self.replicas[leader];
+        log.push(Entry { term: *term, leader: leader as u8, kind });
+        self.count_own_entries(leader);
         Some(())
     }
 
     pub(super) fn campaign(&mut self, me: usize) -> Option<()> {
         spend(&mut self.left.elections)?;
         let replica = &mut self.replicas[me];
-        replica.term += 1;
+        (replica.term, replica.stored) = (replica.term + 1, None);
         replica.role = Role::Candidate(Set::default().with(me), Ballot::default());
         replica.voters().contains(me).then_some(())?;
         self.count_votes(me)
@@ -146,7 +161,7 @@ impl State {
         if !(voter.is_trusted() && voter.term < asker.term && voter.last() <= asker.last()) {
             return Some(());
         }
-        (voter.term, voter.role) = (asker.term, Role::Follower);
+        (voter.term, voter.role, voter.stored) = (asker.term, Role::Follower, None);
         let Role::Candidate(votes, ballot) = &mut asker.role else { return None };
         let counts = ballot.count(asker.term.into(), device(of), &voter.starts, &asker.starts);
         if !counts {
@@ -192,7 +207,7 @@ impl State {
         members.iter().all(|a| members.iter().all(|b| starts(a).accepts(device(b), starts(b))))
     }
 
-    fn acknowledge_commit_of(&mut self, leader: usize) {
+    pub(super) fn acknowledge_commit_of(&mut self, leader: usize) {
         let Some(committed) = self.replicas[leader].committed() else { return };
         if committed.starts_with(&self.acknowledged) {
             self.acknowledged = committed.to_vec();

@@ -89,7 +89,8 @@ impl Recovery {
     /// A replica that does not know `me` stores only the start of `me`.
     fn announce(&self, state: &mut State, me: usize, to: usize) {
         if state.named_by(to).contains(me) {
-            return state.tell_starts(me, to);
+            state.tell_starts(me, to);
+            return state.store(to);
         }
         let Ok([stranger, hearer]) = state.replicas.get_disjoint_mut([me, to]) else { return };
         let ignores = Bug::IgnoresStrangersStart { if_trusted: hearer.is_trusted() };
@@ -97,6 +98,7 @@ impl Recovery {
             && let Some(word) = hearer.starts.word_of(device(me), &stranger.starts)
         {
             hearer.starts.merge(&word);
+            state.store(to);
         }
     }
 
@@ -123,19 +125,19 @@ impl Recovery {
         };
         Some(())
     }
-}
 
-impl State {
-    pub(super) fn copy(&mut self, me: usize) -> Option<()> {
-        let Role::Copying { from, last, committed } = self.replicas[me].role else { return None };
+    pub(super) fn copy(&self, state: &mut State, me: usize) -> Option<()> {
+        let Role::Copying { from, last, committed } = state.replicas[me].role else { return None };
         if committed {
-            self.tell_starts(from, me);
+            state.tell_starts(from, me);
         }
-        let from = &self.replicas[from];
+        self.prepare_to_send(state, from);
+        state.store(me);
+        let from = &state.replicas[from];
         let source = if committed { from.committed()? } else { &from.log };
         let copied = source.get(..last.position as usize)?.to_vec();
         (u64::from(copied.last()?.term) == last.term).then_some(())?;
-        let replica = &mut self.replicas[me];
+        let replica = &mut state.replicas[me];
         replica.merge(&copied);
         (replica.term, replica.role) = (replica.term.max(last.term as u8), Role::Follower);
         match replica.proposed.take() {
@@ -147,7 +149,9 @@ impl State {
         }
         Some(())
     }
+}
 
+impl State {
     /// Whether the rule would miss anyone if all answered but those with a committed tombstone.
     pub(super) fn waits_for_tombstone(&self) -> bool {
         let gone = members::tombstones(&self.acknowledged);
