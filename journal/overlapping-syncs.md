@@ -51,3 +51,5 @@ The lab holds each sync for the added time, side by side with the others. That i
 ## How it was checked
 
 The store's test of random crashes and power cuts also runs with previews. It counts the histories whose acknowledged entries were in a preview alone, and checks that none of those is taken as current without it. Six seeds in nineteen of the simulation have previews. The fault check's slow disk loses and tears them as it does the log's writes.
+
+Previews were [taken out again](taking-previews-out.md) after release 0.8.

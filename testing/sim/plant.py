@@ -58,6 +58,20 @@ BUGS = {
             " return Ok(()) } self.store.append(encoded, move |result| {",
         )
     ],
+    "acknowledge entries without the hints": [
+        (
+            "storage/src/flushing.rs",
+            "if !queue.changes.is_empty() {",
+            "if !queue.changes.is_empty() && !BUG {",
+        )
+    ],
+    "let a sole voter send a change first": [
+        (
+            "grantor/src/raft/log.rs",
+            "if in_force.iter().any(",
+            "if !BUG && in_force.iter().any(",
+        )
+    ],
     "no sync": [
         ("storage/src/writer.rs", "self.file.sync()?;", "if !BUG { self.file.sync()?; }"),
     ],
@@ -357,6 +371,8 @@ BUGS = {
 
 # Few seeds meet these, so each has a story that plays its history step by step.
 STORIES = {
+    "acknowledge entries without the hints": "a_grantor_that_dies_as_a_moved_one_rejoins",
+    "let a sole voter send a change first": "a_sole_voter_that_dies_in_an_addition",
     "take an older version from a grantor that lags": "old_news_that_is_repeated",
     "wait only for the newest log's voters": "two_removed_grantors_and_a_restored_home",
     "take an old leader's advance": "an_advance_that_arrives_after_the_next_leaders_word",

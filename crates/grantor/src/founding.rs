@@ -298,9 +298,14 @@ pub(crate) async fn accept_word(
     if !is_alone || node.replica().is_some() || node.roster().is_none_or(|it| it.group != group) {
         return Ok(false);
     }
-    let why = if log.last().is_none_or(|last| last.index < seen) {
-        "that grantor's folder is old, as this device has seen later entries; start it with its \
-         newest folder, or use `countdown grantor restore`"
+    let mut committed = seen;
+    if let Some(members) = node.members() {
+        let learners = members.positions().await;
+        committed = learners.iter().map(|(_, it)| it.applied).fold(seen, Position::max);
+    }
+    let why = if log.last().is_none_or(|last| last.index < committed) {
+        "that grantor's folder is old, as this device has seen later entries, or another grantor \
+         has; start it with its newest folder, or use `countdown grantor restore`"
     } else if !log.last_witness_is_gone().map_err(refused)? {
         "that grantor is the group's only voter, and the machine where it last worked may still hold \
          its witness; `countdown status` says what to do"

@@ -243,7 +243,8 @@ impl Replica {
             trouble: difference
                 .or(self.disk_hangs().then(|| DISK_HANGS.into()))
                 .or(stalled.then(|| STALLED.into()))
-                .or((!in_majority).then(|| trouble.into())),
+                .or((!in_majority).then(|| trouble.into()))
+                .or(self.log.snapshot_trouble()),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use countdown_model::Hash;
 use serde::{Deserialize, Serialize};
@@ -14,8 +13,6 @@ use tokio::sync::oneshot;
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` after the lane's earlier jobs. A released disk drops it instead.
     fn run(&self, lane: Lane, job: Job);
-    /// Holds up the calling job's lane.
-    fn pause(&self, time: Duration);
     /// The names of the files, in any order.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Opens a file for reading and writing.
@@ -84,16 +81,10 @@ pub enum Lane {
     Short,
     /// Long work: opening, whole snapshots, removing files.
     Long,
-    /// Each of these writes previews to a file of its own.
-    Preview0,
-    Preview1,
-    Preview2,
 }
 
 impl Lane {
-    pub(crate) const ALL: [Lane; 6] =
-        [Lane::Log, Lane::Short, Lane::Long, Lane::Preview0, Lane::Preview1, Lane::Preview2];
-    pub(crate) const PREVIEWS: [Lane; 3] = [Lane::Preview0, Lane::Preview1, Lane::Preview2];
+    pub(crate) const ALL: [Lane; 3] = [Lane::Log, Lane::Short, Lane::Long];
 }
 
 /// Thresholds in bytes. A simulation makes them tiny, to cross them often.
@@ -105,8 +96,6 @@ pub struct Sizes {
     pub cache: usize,
     /// How much of a large file is written between syncs, and so can hold up a sync of the log.
     pub burst: usize,
-    /// The longest preview of a frame. With 0 there are none.
-    pub preview: usize,
 }
 
 /// Runs `work` on a lane and waits for its result.

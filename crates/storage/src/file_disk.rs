@@ -4,7 +4,6 @@ use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 use std::{io, thread};
 
 use countdown_host::{RuntimeFile, durable, machine};
@@ -12,10 +11,9 @@ use countdown_model::{DeviceId, Hash, escape};
 use parking_lot::RwLock;
 
 use crate::format::{self, WITNESS_MAGIC};
-use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
+use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace, previews};
 
-const SIZES: Sizes =
-    Sizes { segment: 16 << 20, cache: 64 << 20, burst: 1 << 20, preview: 128 << 10 };
+const SIZES: Sizes = Sizes { segment: 16 << 20, cache: 64 << 20, burst: 1 << 20 };
 
 /// A grantor's folder, which no other process can open while this one has it.
 pub struct FileDisk {
@@ -57,10 +55,6 @@ impl Disk for FileDisk {
         }
     }
 
-    fn pause(&self, time: Duration) {
-        thread::sleep(time);
-    }
-
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
         fs::read_dir(&self.path)?.map(|entry| entry.map(name)).collect()
@@ -69,7 +63,7 @@ impl Disk for FileDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = options().open(self.path.join(name))?;
         // A snapshot is in use only after its sync has succeeded, but the log's last may have failed.
-        if format::segment_number(name).is_some() || format::is_preview(name) {
+        if format::segment_number(name).is_some() || previews::FILES.contains(&name) {
             durable::settle(&file)?;
         }
         Ok(Arc::new(file))

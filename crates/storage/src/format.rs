@@ -4,7 +4,6 @@
 //! file    = magic:8 version:4 checksum:8 ...
 //! segment = file frame* zeros
 //! frame   = salt:8 sequence:8 length:4 previous:8 checksum:8 record*
-//! preview = two halves, each of which may start with a frame
 //! ```
 //!
 //! A frame is one write and one sync, and the next is not begun until that sync returns. So only
@@ -19,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::damage;
+use crate::previews;
 
 pub(crate) const SEGMENT_MAGIC: &[u8; 8] = b"CNTDNLOG";
 pub(crate) const SNAPSHOT_MAGIC: &[u8; 8] = b"CNTDNSNP";
@@ -31,20 +31,13 @@ pub(crate) const SEGMENT_VERSION: u32 = 2;
 pub(crate) const SEGMENT_PREFIX: &str = "log-";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
 pub(crate) const DAMAGED_PREFIX: &str = "damaged-";
-const PREVIEW_PREFIX: &str = "preview-";
 pub(crate) const SPARE: &str = "spare";
 
 /// Whether a file of this name can hold any of a store's contents.
 pub fn is_log_or_snapshot(name: &str) -> bool {
-    segment_number(name).is_some() || name.starts_with(SNAPSHOT_PREFIX) || is_preview(name)
-}
-
-pub(crate) fn preview_name(track: usize) -> String {
-    format!("{PREVIEW_PREFIX}{track}")
-}
-
-pub(crate) fn is_preview(name: &str) -> bool {
-    name.strip_prefix(PREVIEW_PREFIX).is_some_and(|track| track.parse::<u8>().is_ok())
+    segment_number(name).is_some()
+        || name.starts_with(SNAPSHOT_PREFIX)
+        || previews::FILES.contains(&name)
 }
 
 /// A small value kept beside the entries. The store gives none of them a meaning.
@@ -98,6 +91,11 @@ pub(crate) struct Mark {
 impl Mark {
     pub fn to_bytes(self) -> [u8; 16] {
         (u128::from(self.sequence) << 64 | u128::from(self.checksum)).to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let both = u128::from_le_bytes(bytes);
+        Self { sequence: (both >> 64) as u64, checksum: both as u64 }
     }
 }
 

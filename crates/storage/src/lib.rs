@@ -39,15 +39,15 @@ mod recovery;
 mod sim_disk;
 mod snapshot;
 mod store;
-mod witness;
 mod writer;
 
 pub use disk::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
 pub use file_disk::FileDisk;
 pub use format::SnapshotInfo;
 pub use format::{Register, is_log_or_snapshot};
-pub use recovery::{Condition, LogEnding, has_previews, log_ending};
+pub use previews::has_previews;
+pub use recovery::{Condition, LogEnding, log_ending};
 #[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};
 pub use snapshot::{Chunks, Incoming, Snapshot};
-pub use store::Store;
+pub use store::{Inspected, Store};

@@ -9,8 +9,9 @@ use crate::disk::damage;
 use crate::entries::{Entries, Place};
 use crate::format::{self, DAMAGED_PREFIX, FILE_HEADER, FRAME_HEADER, Frame, Mark, Record};
 use crate::format::{SEGMENT_MAGIC, SNAPSHOT_PREFIX};
+use crate::previews::Preview;
 use crate::writer::{History, Writer, cut_zeros};
-use crate::{Disk, DiskFile, Lane, Snapshot, previews};
+use crate::{Disk, DiskFile, Snapshot, previews};
 
 /// What [`Store::open`](crate::Store::open) found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,7 +21,7 @@ pub enum Condition {
     /// The witness proves that every write ever acknowledged is here.
     Current,
     /// The folder is sound, but may be older than what was acknowledged: the machine has rebooted,
-    /// the replica never caught up, the last write has rotted, or this is an old copy.
+    /// the replica never caught up, or this is an old copy.
     Unproven,
     /// The folder was damaged, as the text says. Its files now have names that start with
     /// `damaged-`, and the store is empty.
@@ -28,52 +29,83 @@ pub enum Condition {
 }
 
 pub(crate) struct Recovered {
-    pub condition: Condition,
     pub entries: Entries,
     pub registers: std::collections::BTreeMap<crate::Register, Vec<u8>>,
     pub snapshot: Option<Snapshot>,
-    pub writer: Writer,
+    pub repair: Repair,
 }
 
-pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
+/// What must be done to a folder before its log can go on.
+pub(crate) struct Repair {
+    pub condition: Condition,
+    history: History,
+    tail: Option<Tail>,
+    uncut: Vec<(Arc<dyn DiskFile>, u64)>,
+}
+
+/// The end of the newest segment.
+#[derive(Clone)]
+struct Tail {
+    file: Arc<dyn DiskFile>,
+    salt: u64,
+    /// The offset, the bytes and the mark of its last whole frame.
+    start: u64,
+    frame: Vec<u8>,
+    mark: Mark,
+    /// A frame with a preview's entries, which has been replayed as the next.
+    next: Option<Vec<u8>>,
+}
+
+/// Changes nothing on the disk.
+pub(crate) fn recover(disk: &Arc<dyn Disk>) -> io::Result<Recovered> {
     let witness = disk.witness()?;
-    let (replay, condition) = match Replay::of(&disk) {
-        Ok(replay) => {
-            let condition = replay.judge(witness);
-            (replay, condition)
-        }
+    let (replay, condition) = match Replay::of(disk).and_then(|it| Ok((it.judge(witness)?, it))) {
+        Ok((condition, replay)) => (replay, condition),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             (Replay::default(), Condition::Damaged(error.to_string()))
         }
         Err(error) => return Err(error),
     };
-    let current = condition == Condition::Current;
-    for (file, end) in &replay.uncut {
-        cut_zeros(&**file, *end)?;
-    }
-    // The last frame may be in the page cache and nowhere else. If its sync failed, Linux takes it
-    // for written, so it must be written again.
-    if let Some((file, start, frame)) = &replay.tail {
-        file.truncate(start + frame.len() as u64)?;
-        file.write_at(*start, frame)?;
-        file.sync()?;
-        disk.sync_folder()?;
-    }
-    disk.set_witness(current.then(|| replay.history.mark.to_bytes()))?;
-    // The witness is ahead of the log until this is written, but the preview proves it meanwhile.
-    if let Some(((file, start, last), preview)) = replay.tail.as_ref().zip(replay.preview.as_ref())
-    {
-        file.write_at(start + last.len() as u64, preview)?;
-        file.sync()?;
-    }
-    match condition {
-        Condition::Damaged(_) => set_aside(&*disk)?,
-        _ => remove_strays(&*disk, &replay.history)?,
-    }
-    let Replay { history, entries, snapshot, .. } = replay;
+    let Replay { history, entries, snapshot, tail, uncut, .. } = replay;
     let registers = history.registers.clone();
-    let writer = Writer::start(disk, history, current)?;
-    Ok(Recovered { condition, entries, registers, snapshot, writer })
+    let repair = Repair { condition, history, tail, uncut };
+    Ok(Recovered { entries, registers, snapshot, repair })
+}
+
+impl Repair {
+    pub fn carry_out(self, disk: Arc<dyn Disk>) -> io::Result<Writer> {
+        let current = self.condition == Condition::Current;
+        let witness = |mark: Mark| disk.set_witness(current.then(|| mark.to_bytes()));
+        for (file, end) in &self.uncut {
+            cut_zeros(&**file, *end)?;
+        }
+        if let Some(tail @ Tail { file, .. }) = &self.tail {
+            // The last frame may be in the page cache and nowhere else. If its sync failed, Linux takes
+            // it for written, so it must be written again.
+            file.truncate(tail.end())?;
+            file.write_at(tail.start, &tail.frame)?;
+            file.sync()?;
+            disk.sync_folder()?;
+            if let Some(next) = &tail.next {
+                witness(tail.mark)?;
+                file.write_at(tail.end(), next)?;
+                file.sync()?;
+            }
+        }
+        witness(self.history.mark)?;
+        match self.condition {
+            Condition::Damaged(_) => set_aside(&*disk)?,
+            _ => remove_strays(&*disk, &self.history)?,
+        }
+        previews::clear(&*disk)?;
+        Writer::start(disk, self.history, current)
+    }
+}
+
+impl Tail {
+    fn end(&self) -> u64 {
+        self.start + self.frame.len() as u64
+    }
 }
 
 /// Whether a copy of a folder has the end of its log.
@@ -110,13 +142,6 @@ pub fn log_ending(disk: &dyn Disk) -> io::Result<LogEnding> {
     })
 }
 
-/// Whether a copy of a folder has the files of all previews. A store that has ever allowed them keeps those.
-pub fn has_previews(disk: &dyn Disk) -> io::Result<bool> {
-    let names = disk.list()?;
-    let has = |track| names.contains(&format::preview_name(track));
-    Ok((0..Lane::PREVIEWS.len()).all(has))
-}
-
 #[derive(Default)]
 struct Replay {
     history: History,
@@ -124,10 +149,12 @@ struct Replay {
     snapshot: Option<Snapshot>,
     /// The marks at which the witness may be, if this folder has all that was acknowledged.
     ends: Vec<Mark>,
-    /// The preview that follows the last frame, and has been replayed as the next.
-    preview: Option<Vec<u8>>,
-    /// The newest segment, and the offset and bytes of its last whole frame.
-    tail: Option<(Arc<dyn DiskFile>, u64, Vec<u8>)>,
+    previews: Vec<Preview>,
+    /// The longest preview that follows a frame after which no entry has changed.
+    unlogged: Option<Vec<u8>>,
+    /// Part of a frame follows the last whole one.
+    is_torn: bool,
+    tail: Option<Tail>,
     /// Earlier segments that still have zeros, as after a crash, and where their frames end.
     uncut: Vec<(Arc<dyn DiskFile>, u64)>,
 }
@@ -141,11 +168,11 @@ impl Replay {
         numbers.sort_unstable();
         // A power cut can undo the removal of some retired segments and not of others.
         let numbers = numbers.chunk_by(|a, b| a + 1 == *b).last().unwrap_or_default();
-        let mut replay = Self::default();
+        let mut replay = Self { previews: previews::read_all(&**disk, &names)?, ..Self::default() };
         for &number in numbers {
             replay.segment(&**disk, number)?;
         }
-        replay.previews(previews::read_all(&**disk, &names)?)?;
+        replay.add_unlogged_preview()?;
         let oldest = replay.history.oldest;
         if let Some(first) = numbers.first().filter(|&&first| first > oldest) {
             return Err(damage(format!("{} is missing", format::segment_name(first - 1))));
@@ -182,43 +209,58 @@ impl Replay {
             self.records(&file, offset as u64, frame.records)?;
             // A crash between a sync and the witness leaves the log ahead by one frame.
             (self.ends, self.history.mark) = (vec![frame.previous, frame.mark], frame.mark);
+            self.note_previews_beside(&frame);
             self.entries.evict(disk.sizes().cache);
         }
         let beyond = bytes.get(offset + 1..).unwrap_or_default();
         if memchr::memmem::find(beyond, &first.salt.to_le_bytes()).is_some() {
             return Err(bad(offset));
         }
-        let tail = (file, start as u64, bytes[start..offset].to_vec());
-        if let Some((earlier, start, frame)) = self.tail.replace(tail)
-            && let end = start + frame.len() as u64
-            && earlier.size()? > end
+        self.is_torn = bytes[offset..].iter().take(FRAME_HEADER).any(|byte| *byte != 0);
+        let (frame, mark) = (bytes[start..offset].to_vec(), self.history.mark);
+        let tail = Tail { file, salt: first.salt, start: start as u64, frame, mark, next: None };
+        if let Some(earlier) = self.tail.replace(tail)
+            && earlier.file.size()? > earlier.end()
         {
-            self.uncut.push((earlier, end));
+            self.uncut.push((earlier.file.clone(), earlier.end()));
         }
         Ok(())
     }
 
-    /// Replays the longest of the previews that follow the last frame. It has all that the others have,
-    /// and the last frame has all that its own previews have.
-    fn previews(&mut self, found: Vec<Vec<u8>>) -> io::Result<()> {
-        let Some((file, start, last)) = self.tail.clone() else { return Ok(()) };
-        let whole = found.iter().filter_map(|bytes| Some((Frame::parse(bytes)?, bytes)));
-        let recent = Vec::from_iter(whole.filter(|(it, _)| self.ends.contains(&it.previous)));
-        self.ends.extend(recent.iter().map(|(frame, _)| frame.mark));
-        let next = recent.into_iter().filter(|(frame, _)| frame.previous == self.history.mark);
-        if let Some((frame, bytes)) = next.max_by_key(|(_, bytes)| bytes.len()) {
-            self.records(&file, start + (last.len() + bytes.len()) as u64, frame.records)?;
-            (self.history.mark, self.preview) = (frame.mark, Some(bytes.clone()));
+    /// A frame has all that the previews of it have, and the longest preview all that the others have.
+    fn note_previews_beside(&mut self, frame: &Frame) {
+        let following = |mark| self.previews.iter().filter(move |it| it.previous == mark);
+        self.ends.extend(following(frame.previous).map(|it| it.mark));
+        if let Some(longest) = following(frame.mark).max_by_key(|it| it.bytes.len()) {
+            self.unlogged = Some(longest.bytes.clone());
         }
+    }
+
+    /// Replays a preview that the log lacks as its next frame. A start of release 0.7 may have put frames
+    /// between the two. A witness at that preview proves nothing, as hints may have been lost with it.
+    fn add_unlogged_preview(&mut self) -> io::Result<()> {
+        let Some((mut frame, tail)) = self.unlogged.take().zip(self.tail.clone()) else {
+            return Ok(());
+        };
+        self.history.mark = format::seal_frame(&mut frame, tail.salt, tail.mark)?;
+        self.records(&tail.file, tail.end() + frame.len() as u64, &frame[FRAME_HEADER..])?;
+        self.tail = Some(Tail { next: Some(frame), ..tail });
         Ok(())
     }
 
     /// Applies the records of the frame that ends at `end`.
     fn records(&mut self, file: &Arc<dyn DiskFile>, end: u64, mut rest: &[u8]) -> io::Result<()> {
-        let malformed = || damage("the log holds a malformed record");
+        // Its checksum is right, so this is no damage.
+        let malformed = || {
+            let why = "the log holds a record that is unknown to this release; upgrade Countdown";
+            io::Error::new(io::ErrorKind::Unsupported, why)
+        };
         while !rest.is_empty() {
             let record;
             (record, rest) = postcard::take_from_bytes(rest).map_err(|_| malformed())?;
+            if let Record::Entry { .. } | Record::Truncate { .. } | Record::Purge { .. } = record {
+                self.unlogged = None;
+            }
             match record {
                 Record::Entry { index, length } => {
                     let offset = end - rest.len() as u64;
@@ -235,16 +277,24 @@ impl Replay {
         Ok(())
     }
 
-    fn judge(&self, witness: Option<[u8; 16]>) -> Condition {
-        let nothing = self.history.registers.is_empty() && self.snapshot.is_none();
-        if nothing && self.entries.range().is_empty() {
-            return Condition::Empty;
+    fn judge(&self, witness: Option<[u8; 16]>) -> io::Result<Condition> {
+        let witness = witness.map(Mark::from_bytes);
+        // The witness moves only after a sync, so a frame that it has reached was not torn.
+        if let Some((witness, tail)) = witness.zip(self.tail.as_ref())
+            && self.is_torn
+            && witness.sequence == tail.mark.sequence + 1
+            && self.previews.iter().all(|preview| preview.mark != witness)
+        {
+            return Err(damage(format!("the log's last write is damaged, at byte {}", tail.end())));
         }
-        if self.ends.iter().any(|mark| Some(mark.to_bytes()) == witness) {
+        let nothing = self.history.registers.is_empty() && self.snapshot.is_none();
+        Ok(if nothing && self.entries.range().is_empty() {
+            Condition::Empty
+        } else if witness.is_some_and(|witness| self.ends.contains(&witness)) {
             Condition::Current
         } else {
             Condition::Unproven
-        }
+        })
     }
 }
 
@@ -256,7 +306,8 @@ fn set_aside(disk: &dyn Disk) -> io::Result<()> {
         disk.remove(name)?;
     }
     let ours = |name: &&String| {
-        format::segment_number(name).is_some() || is_snapshot(name) || format::is_preview(name)
+        let is_preview = previews::FILES.contains(&name.as_str());
+        format::segment_number(name).is_some() || is_snapshot(name) || is_preview
     };
     for name in names.iter().filter(ours) {
         disk.rename(name, &format!("{DAMAGED_PREFIX}{name}"))?;
@@ -264,7 +315,7 @@ fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_folder()
 }
 
-/// Removes retired segments, and snapshots that were replaced or never installed. It empties the previews.
+/// Removes retired segments, and snapshots that were replaced or never installed.
 fn remove_strays(disk: &dyn Disk, history: &History) -> io::Result<()> {
     let first = history.segments.front().map_or(0, |(number, _)| *number);
     let installed = history.snapshot.as_ref().map(|(name, _)| name);
@@ -272,8 +323,6 @@ fn remove_strays(disk: &dyn Disk, history: &History) -> io::Result<()> {
         let retired = format::segment_number(&name).is_some_and(|number| number < first);
         if retired || (is_snapshot(&name) && Some(&name) != installed) {
             disk.remove(&name)?;
-        } else if format::is_preview(&name) {
-            disk.create(&name)?;
         }
     }
     Ok(())

@@ -12,10 +12,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::block_in_place;
 
-use crate::format;
-use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
+use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace, format, previews};
 
-const SIZES: Sizes = Sizes { segment: 4096, cache: 1024, burst: 512, preview: 0 };
+const SIZES: Sizes = Sizes { segment: 4096, cache: 1024, burst: 512 };
 
 /// A power cut keeps or loses each sector of an unsynced write. Small, so that most writes can tear.
 const SECTOR: usize = 32;
@@ -43,10 +42,10 @@ struct Drive {
     /// The seed, which names the machine, and how often that has booted.
     boot: (u64, u64),
     lanes: [VecDeque<Job>; Lane::ALL.len()],
-    sizes: Sizes,
     /// The shortest and the longest wait of a job.
     latency: (Duration, Duration),
     full: bool,
+    has_room_for_snapshots: bool,
     /// A crash lets no job begin.
     dies_at_once: bool,
 }
@@ -79,9 +78,9 @@ impl SimDrive {
             witness: None,
             boot: (seed, 0),
             lanes: Default::default(),
-            sizes: SIZES,
             latency: (Duration::ZERO, Duration::from_millis(1)),
             full: false,
+            has_room_for_snapshots: true,
             dies_at_once: false,
         })))
     }
@@ -95,9 +94,6 @@ impl SimDrive {
     pub fn crash(&self) {
         for lane in Lane::ALL {
             let mut drive = self.0.lock();
-            if Lane::PREVIEWS.contains(&lane) && drive.lanes[lane as usize].is_empty() {
-                continue;
-            }
             let calls = drive.random.random_range(0..12);
             drive.fuse = Some(if drive.dies_at_once { 0 } else { calls });
             let job = drive.lanes[lane as usize].pop_front();
@@ -153,7 +149,7 @@ impl SimDrive {
     /// Flips one bit in the used part of a segment or a snapshot, if there is any.
     pub fn flip_bit(&self) {
         let drive = &mut *self.0.lock();
-        let in_use = |name: &str| format::is_log_or_snapshot(name);
+        let in_use = |name| format::is_log_or_snapshot(name) && !previews::FILES.contains(&name);
         let files: Vec<_> = drive.names.iter().filter(|(name, _)| in_use(name)).collect();
         if files.is_empty() {
             return;
@@ -169,10 +165,9 @@ impl SimDrive {
         self.0.lock().full = full;
     }
 
-    /// From now on it takes several syncs at once. A frame of the log is then two jobs, as others can
-    /// come between them.
-    pub fn overlap_syncs(&self) {
-        self.0.lock().sizes.preview = SIZES.segment as usize / 2;
+    /// Without that room, only the log can be written.
+    pub fn set_room_for_snapshots(&self, has_room: bool) {
+        self.0.lock().has_room_for_snapshots = has_room;
     }
 
     /// From now on a crash loses every write that waits, where it would most often finish the first.
@@ -268,9 +263,6 @@ impl Disk for Mount {
         }
     }
 
-    /// A job has waited already.
-    fn pause(&self, _: Duration) {}
-
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.call()?.names.keys().cloned().collect())
     }
@@ -282,6 +274,9 @@ impl Disk for Mount {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut drive = self.call()?;
+        if !drive.has_room_for_snapshots && name.starts_with(format::SNAPSHOT_PREFIX) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let file = drive.files.len();
         drive.files.push(Contents::default());
         drive.names.insert(name.to_owned(), file);
@@ -332,7 +327,7 @@ impl Disk for Mount {
     }
 
     fn sizes(&self) -> Sizes {
-        self.drive.0.lock().sizes
+        SIZES
     }
 
     fn release(&self) {

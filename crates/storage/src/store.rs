@@ -12,7 +12,7 @@ use crate::disk::{closed, on_lane};
 use crate::entries::Location;
 use crate::flushing::{Shared, State, copy};
 use crate::format::Record;
-use crate::recovery::{Recovered, recover};
+use crate::recovery::{Recovered, Repair, recover};
 use crate::snapshot::Sink;
 use crate::writer::Change;
 use crate::{Condition, Disk, Incoming, Lane, Register, Snapshot, WitnessPlace};
@@ -31,25 +31,46 @@ const MAX_QUEUED: usize = 16 << 20;
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
-impl Store {
-    /// Reads the disk back, cutting off a torn last write.
+/// A folder that has been read, and is not yet changed in any way.
+pub struct Inspected {
+    store: Store,
+    repair: Repair,
+}
+
+impl Inspected {
+    /// For reading alone. Close it to leave the folder and the witness as they were.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Cuts off a torn last write, and lets the store write.
     ///
     /// Unless the condition is [`Condition::Current`], the witness is erased, and stays so until
     /// [`Store::caught_up`].
+    pub async fn open(self) -> io::Result<(Store, Condition)> {
+        let Self { store, repair } = self;
+        let (disk, condition) = (store.0.disk.clone(), repair.condition.clone());
+        let writer = on_lane(&*store.0.disk, Lane::Long, move || repair.carry_out(disk)).await?;
+        *store.0.writer.lock() = Some(writer);
+        Ok((store, condition))
+    }
+}
+
+impl Store {
+    /// Reads the disk back, and [opens](Inspected::open) it.
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
+        Self::inspect(disk).await?.open().await
+    }
+
+    /// Reads the disk back, so that the caller can refuse what it does not understand.
+    pub async fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspected> {
         let owned = disk.clone();
-        let Recovered { condition, entries, registers, snapshot, writer } =
-            on_lane(&*disk, Lane::Long, move || recover(owned)).await?;
-        let state = State { entries, registers, snapshot, ..State::default() };
-        let shared = Shared {
-            disk,
-            state: state.into(),
-            witness: writer.witness.clone(),
-            writer: writer.into(),
-            acknowledging: Mutex::default(),
-            write_failure: SetOnce::new(),
-        };
-        Ok((Self(Arc::new(shared)), condition))
+        let Recovered { entries, registers, snapshot, repair } =
+            on_lane(&*disk, Lane::Long, move || recover(&owned)).await?;
+        let state = State { entries, registers, snapshot, ..State::default() }.into();
+        let shared =
+            Shared { disk, state, writer: Mutex::default(), write_failure: SetOnce::new() };
+        Ok(Inspected { store: Self(Arc::new(shared)), repair })
     }
 
     /// Declares that the store holds all that this replica ever acknowledged, or need not. From
@@ -61,12 +82,6 @@ impl Store {
     /// Erases the witness, so that it proves neither this folder nor any copy of it.
     pub async fn erase_witness(&self) -> io::Result<()> {
         self.set_witnessing(false).await
-    }
-
-    /// Lets entries be acknowledged from files that release 0.7 does not read. Call it only once no
-    /// such program can open this folder again.
-    pub fn allow_previews(&self) {
-        self.0.allow_previews();
     }
 
     /// Where this store keeps its witness.
@@ -229,9 +244,7 @@ impl Store {
     pub async fn close(&self) -> io::Result<()> {
         let flushed = self.flush_hints().await;
         self.0.state.lock().failure.get_or_insert_with(closed);
-        let has_previews = self.0.state.lock().previews.is_some();
-        for lane in Lane::ALL.into_iter().filter(|it| has_previews || !Lane::PREVIEWS.contains(it))
-        {
+        for lane in Lane::ALL {
             // This fails only if the disk is released already.
             let _ = on_lane(&*self.0.disk, lane, || Ok(())).await;
         }
@@ -244,7 +257,7 @@ impl Store {
         let this = self.clone();
         on_lane(&*self.0.disk, Lane::Log, move || {
             this.check()?;
-            this.0.witness.keep(witnessing)
+            this.0.writer.lock().as_mut().ok_or_else(closed)?.set_witnessing(witnessing)
         })
         .await
     }
@@ -253,7 +266,6 @@ impl Store {
         let (sender, receiver) = oneshot::channel();
         self.0.submit(Box::new(move |result| drop(sender.send(result))), |state| {
             change(state);
-            state.queue.is_for_log = true;
             Ok(())
         });
         receiver.await.map_err(|_| closed())?

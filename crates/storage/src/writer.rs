@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +9,6 @@ use parking_lot::Mutex;
 
 use crate::entries::Place;
 use crate::format::{self, FILE_HEADER, FRAME_HEADER, Mark, Record, SEGMENT_MAGIC, SPARE};
-use crate::witness::Witness;
 use crate::{Disk, DiskFile, Lane, Register, SnapshotInfo};
 
 /// Linux caches a large write in one large folio, all of which each later small write and sync walks.
@@ -74,13 +72,8 @@ pub(crate) struct Writer {
     salt: u64,
     offset: u64,
     spare: Arc<Mutex<Spare>>,
-    pub witness: Arc<Witness>,
-}
-
-/// The next frame, before it is written.
-pub(crate) struct Sealed {
-    frame: Vec<u8>,
-    written: Vec<Written>,
+    /// Whether the witness follows the log.
+    witnessing: bool,
 }
 
 /// The next segment, which is filled with zeros in the background.
@@ -96,41 +89,31 @@ impl Writer {
     pub fn start(disk: Arc<dyn Disk>, history: History, witnessing: bool) -> io::Result<Self> {
         let file = prepare_spare(&*disk)?;
         let spare = Arc::new(Mutex::new(Spare::Absent));
-        let witness = Arc::new(Witness::new(disk.clone(), history.mark, witnessing));
-        let mut writer = Self { disk, history, file, salt: 0, offset: 0, spare, witness };
+        let mut writer = Self { disk, history, file, salt: 0, offset: 0, spare, witnessing };
         writer.begin_segment()?;
         Ok(writer)
     }
 
-    /// Makes any `changes` the next frame, which must be written before another is sealed.
-    pub fn seal(&mut self, changes: Vec<Change>) -> io::Result<Option<Sealed>> {
-        if changes.is_empty() {
-            return Ok(None);
-        }
+    /// Makes `changes` durable as one frame, and then advances the witness.
+    pub fn write(&mut self, changes: Vec<Change>) -> io::Result<Vec<Written>> {
         self.rotate_if_due()?;
-        self.seal_here(changes).map(Some)
-    }
-
-    /// The salt and the mark of `sealed`, if the frame after it will be in the same segment.
-    pub fn lead_of(&self, sealed: &Sealed) -> Option<(u64, Mark)> {
-        let end = self.offset + sealed.frame.len() as u64;
-        (end < self.full_at()).then_some((self.salt, self.history.mark))
-    }
-
-    /// Makes a frame durable and then advances the witness.
-    pub fn write(&mut self, sealed: Sealed) -> io::Result<Vec<Written>> {
-        let written = self.write_frame(sealed)?;
-        self.witness.on_frame(self.history.mark)?;
+        let written = self.write_frame(changes)?;
+        self.advance_witness()?;
         self.remove_retired();
         Ok(written)
     }
 
-    fn full_at(&self) -> u64 {
-        let size = self.disk.sizes().segment;
-        size - size / 16
+    /// Sets the witness and keeps it at the log's end, or else erases it.
+    pub fn set_witnessing(&mut self, witnessing: bool) -> io::Result<()> {
+        self.witnessing = witnessing;
+        self.disk.set_witness(witnessing.then(|| self.history.mark.to_bytes()))
     }
 
-    fn seal_here(&mut self, changes: Vec<Change>) -> io::Result<Sealed> {
+    fn advance_witness(&mut self) -> io::Result<()> {
+        if self.witnessing { self.set_witnessing(true) } else { Ok(()) }
+    }
+
+    fn write_frame(&mut self, changes: Vec<Change>) -> io::Result<Vec<Written>> {
         let mut frame = vec![0; FRAME_HEADER];
         let mut written = Vec::new();
         for change in changes {
@@ -150,10 +133,6 @@ impl Writer {
             }
         }
         self.history.mark = format::seal_frame(&mut frame, self.salt, self.history.mark)?;
-        Ok(Sealed { frame, written })
-    }
-
-    fn write_frame(&mut self, Sealed { mut frame, written }: Sealed) -> io::Result<Vec<Written>> {
         let end = self.offset + frame.len() as u64;
         // A segment that has outgrown its zeros still ends in one.
         frame.push(0);
@@ -186,7 +165,7 @@ impl Writer {
                 self.disk.run(Lane::Short, Box::new(prepare));
                 Ok(())
             }
-            Spare::Ready(file) if self.offset >= self.full_at() => {
+            Spare::Ready(file) if self.offset >= size - size / 16 => {
                 let (full, end) = (std::mem::replace(&mut self.file, file.clone()), self.offset);
                 *spare = Spare::Absent;
                 drop(spare);
@@ -203,11 +182,10 @@ impl Writer {
         self.history.segments.push_back((number, None));
         (self.salt, self.offset) = (self.disk.random(), FILE_HEADER as u64);
         self.file.write_at(0, &format::file_header(SEGMENT_MAGIC))?;
-        let summary = self.seal_here(self.history.summary())?;
-        self.write_frame(summary)?;
+        self.write_frame(self.history.summary())?;
         self.disk.rename(SPARE, &format::segment_name(number))?;
         self.disk.sync_folder()?;
-        self.witness.on_frame(self.history.mark)
+        self.advance_witness()
     }
 
     fn remove_retired(&mut self) {
@@ -230,18 +208,13 @@ pub(crate) fn cut_zeros(segment: &dyn DiskFile, end: u64) -> io::Result<()> {
 /// Writes real zeros: a sync that changes neither a file's length nor its extents skips the file
 /// system's journal, and `fallocate` would leave the extents to be changed.
 fn prepare_spare(disk: &dyn Disk) -> io::Result<Arc<dyn DiskFile>> {
-    let sizes = disk.sizes();
+    let (sizes, zeros) = (disk.sizes(), [0; ZEROS_AT_ONCE]);
     let file = disk.create(SPARE)?;
     for offset in (0..sizes.segment).step_by(sizes.burst) {
-        write_zeros(&*file, offset..offset + sizes.burst as u64)?;
+        for at in (0..sizes.burst).step_by(ZEROS_AT_ONCE) {
+            file.write_at(offset + at as u64, &zeros[..ZEROS_AT_ONCE.min(sizes.burst - at)])?;
+        }
         file.sync()?;
     }
     Ok(file)
-}
-
-pub(crate) fn write_zeros(file: &dyn DiskFile, range: Range<u64>) -> io::Result<()> {
-    let (zeros, end) = ([0; ZEROS_AT_ONCE], range.end);
-    range
-        .step_by(ZEROS_AT_ONCE)
-        .try_for_each(|at| file.write_at(at, &zeros[..ZEROS_AT_ONCE.min((end - at) as usize)]))
 }

@@ -52,6 +52,11 @@ async fn snapshot_bytes(store: &Store) -> Option<Vec<u8>> {
     Some(store.snapshot()?.read(read).await.unwrap())
 }
 
+fn files_with_data(image: &Image) -> Vec<String> {
+    let files = image.0.iter().filter(|(name, bytes)| *name != "spare" && !bytes.is_empty());
+    files.map(|(name, _)| name.clone()).collect()
+}
+
 async fn condition_of(drive: &SimDrive, image: Image) -> Condition {
     drive.restore(image);
     open(drive).await.1
@@ -126,7 +131,7 @@ async fn a_copy_from_a_diverged_history_is_unproven_however_long_it_is() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_flipped_bit_is_damage_except_in_the_last_frame_where_it_is_unproven() {
+async fn every_flipped_bit_is_damage_except_in_the_last_frame_after_a_reboot() {
     let (drive, store) = filled(30).await;
     install(&store, 3, vec![7; 100]).await.unwrap();
     append(&store, 30).await.unwrap();
@@ -136,13 +141,13 @@ async fn every_flipped_bit_is_damage_except_in_the_last_frame_where_it_is_unprov
     let (image, witness) = (drive.image(), drive.mount().witness().unwrap());
     assert!(image.0.keys().filter(|name| name.starts_with("log-")).count() > 1);
     for (name, bytes) in &image.0 {
-        for at in 0..used(bytes) {
+        for (at, witness) in (0..used(bytes)).flat_map(|at| [(at, witness), (at, None)]) {
             let mut image = image.clone();
             image.0.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
             drive.mount().set_witness(witness).unwrap();
             drive.restore(image);
             let (store, condition) = open(&drive).await;
-            if at < used(&before_last.0[name]) {
+            if at < used(&before_last.0[name]) || witness.is_some() {
                 assert!(matches!(condition, Condition::Damaged(_)), "{name} {at}: {condition:?}");
                 assert!(store.range().is_empty() && store.snapshot().is_none());
                 assert!(drive.image().0.contains_key(&format!("damaged-{name}")));
@@ -160,13 +165,13 @@ async fn a_missing_file_is_noticed() {
     append(&store, 100).await.unwrap();
     let (image, witness) = (drive.image(), drive.mount().witness().unwrap());
     let newest = image.0.keys().rfind(|name| name.starts_with("log-")).unwrap();
-    for name in image.0.keys().filter(|name| *name != "spare") {
+    for name in files_with_data(&image) {
         let mut image = image.clone();
-        image.0.remove(name);
+        image.0.remove(&name);
         drive.mount().set_witness(witness).unwrap();
         match condition_of(&drive, image).await {
             Condition::Damaged(_) => {}
-            other => assert_eq!((other, name), (Condition::Unproven, newest)),
+            other => assert_eq!((other, &name), (Condition::Unproven, newest)),
         }
     }
 }
@@ -219,7 +224,7 @@ async fn purged_segments_and_replaced_snapshots_are_removed() {
     }
     store.purge(199, vec![9]);
     store.close().await.unwrap();
-    let names: Vec<_> = drive.image().0.into_keys().filter(|name| name != "spare").collect();
+    let names = files_with_data(&drive.image());
     assert_eq!(names.len(), 2, "{names:?}");
     let (store, _) = open(&drive).await;
     assert_eq!(snapshot_bytes(&store).await, Some(vec![199]));
@@ -245,6 +250,7 @@ async fn a_snapshot_travels_in_chunks_and_is_checked_on_arrival() {
 struct Model {
     entries: BTreeMap<u64, Bytes>,
     vote: Option<Vec<u8>>,
+    hint: Option<Vec<u8>>,
     snapshot: Option<Vec<u8>>,
 }
 
@@ -252,7 +258,8 @@ impl Model {
     async fn of(store: &Store) -> Self {
         let entries = store.range().zip(store.read(0..u64::MAX, usize::MAX).await.unwrap());
         let snapshot = snapshot_bytes(store).await;
-        Self { entries: entries.collect(), vote: store.get(Register::Vote), snapshot }
+        let (vote, hint) = (store.get(Register::Vote), store.get(Register::Starts));
+        Self { entries: entries.collect(), vote, hint, snapshot }
     }
 
     /// Makes one change to both, without waiting for it to be durable.
@@ -288,6 +295,8 @@ impl Model {
             }
             _ => {
                 let index = if range.is_empty() { step * 1000 } else { range.end };
+                self.hint = Some(step.to_le_bytes().into());
+                store.hint(Register::Starts, step.to_le_bytes().into());
                 self.entries.insert(index, bytes.clone().into());
                 store.append([(index, bytes.into())], drop);
             }
@@ -306,32 +315,27 @@ async fn any_crash_leaves_a_prefix_of_the_changes_that_has_all_acknowledged_ones
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_any_crash_of_a_disk_whose_syncs_overlap() {
-    let from_previews = crash_at_random(true).await;
-    assert!(from_previews > 100, "only {from_previews} histories needed a preview");
+async fn so_does_any_crash_of_a_slow_disk_that_is_kept_busy_with_entries() {
+    crash_at_random(true).await;
 }
 
-/// Returns how many crashes left acknowledged changes in a preview alone.
-async fn crash_at_random(overlaps: bool) -> usize {
-    let mut from_previews = 0;
+async fn crash_at_random(is_busy: bool) {
     for seed in 0..300 {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let drive = SimDrive::new(seed);
-        if overlaps {
-            drive.overlap_syncs();
+        if is_busy {
             drive.set_latency(Duration::from_millis(4));
         }
         let (mut store, _) = open(&drive).await;
         let mut step = 0;
         for _ in 0..20 {
-            store.allow_previews();
             store.caught_up().await.unwrap();
             let mut states = vec![Model::of(&store).await];
             let acknowledged = Arc::new(AtomicUsize::new(0));
             for count in 1..random.random_range(1..30) {
                 step += 1;
                 let mut model = states[count - 1].clone();
-                model.change(&store, step, overlaps, &mut random).await;
+                model.change(&store, step, is_busy, &mut random).await;
                 states.push(model);
                 let acknowledged = acknowledged.clone();
                 store.append([], move |result| {
@@ -347,16 +351,6 @@ async fn crash_at_random(overlaps: bool) -> usize {
             let crash = || if reboot { drive.power_loss() } else { drive.crash() };
             crash();
             let possible = &states[acknowledged.load(Ordering::SeqCst)..];
-            if overlaps {
-                let (copy, mut image) = (SimDrive::new(seed + 1), drive.image());
-                image.0.retain(|name, _| !name.starts_with("preview-"));
-                copy.restore(image);
-                copy.mount().set_witness(drive.mount().witness().unwrap()).unwrap();
-                let (without, condition) = open(&copy).await;
-                let has_lost = !possible.contains(&Model::of(&without).await);
-                assert!(!has_lost || condition != Condition::Current, "seed {seed}");
-                from_previews += usize::from(has_lost);
-            }
             if random.random() {
                 begin(Store::open(drive.mount())).await;
                 crash();
@@ -370,7 +364,6 @@ async fn crash_at_random(overlaps: bool) -> usize {
             assert!(condition == expected || empty, "seed {seed}: {condition:?}");
         }
     }
-    from_previews
 }
 
 /// Entries of 5,000 bytes make each segment outgrow its zeros.
@@ -402,4 +395,83 @@ async fn a_copy_shows_whether_it_has_its_newest_segment() {
         }
         assert!(segments > 3, "segments were filled, besides those that a start began");
     }
+}
+
+/// A folder as release 0.8 left it, with the entries below 3 in its log, and those below 5 in a preview
+/// and a torn frame.
+/// The witnesses are those before and after that preview was acknowledged.
+async fn left_with_previews() -> (SimDrive, Image, [Option<[u8; 16]>; 2]) {
+    const LOG: &str = "log-000000000000";
+    let (mut image, mut witnesses) = (Image::default(), [None; 2]);
+    for (name, end, at) in [("preview-2", 4, 0), ("preview-1", 5, 1024)] {
+        let (drive, store) = filled(3).await;
+        let before = drive.image();
+        witnesses[0] = drive.mount().witness().unwrap();
+        store.append((3..end).map(|index| (index, entry(index))), drop);
+        store.flush().await.unwrap();
+        witnesses[1] = drive.mount().witness().unwrap();
+        let start = before.0[LOG].iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        let mut file = vec![0; 2048];
+        file[at..][..1024].copy_from_slice(&drive.image().0[LOG][start..][..1024]);
+        let mut torn = before.0[LOG].clone();
+        torn[start..][..50].copy_from_slice(&file[at..][..50]);
+        image.0.extend([(LOG.into(), torn), (name.into(), file)]);
+    }
+    (SimDrive::new(2), image, witnesses)
+}
+
+#[tokio::test(start_paused = true)]
+async fn previews_of_release_0_8_are_logged_and_prove_nothing_as_they_lack_the_hints() {
+    let (drive, image, witnesses) = left_with_previews().await;
+    for (witness, expected) in witnesses.into_iter().zip([Condition::Current, Condition::Unproven])
+    {
+        for _ in 0..200 {
+            drive.restore(image.clone());
+            drive.mount().set_witness(witness).unwrap();
+            let opening = tokio::spawn(Store::open(drive.mount()));
+            tokio::time::sleep(Duration::from_millis(drive.mount().random() % 4)).await;
+            opening.abort();
+            let (store, condition) = open(&drive).await;
+            assert_eq!(condition, expected);
+            assert_eq!(store.read(0..9, usize::MAX).await.unwrap(), [0, 1, 2, 3, 4].map(entry));
+            drive.power_loss();
+            assert_eq!(open(&drive).await.0.range(), 0..5);
+            assert!(files_with_data(&drive.image()).iter().all(|it| it.starts_with("log-")));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn previews_outlast_a_program_that_ignores_them_unless_that_changes_the_entries() {
+    for (change, expected) in [(0, 0..5), (1, 0..4), (2, 0..2), (3, 3..3)] {
+        let (drive, mut image, _) = left_with_previews().await;
+        let previews = image.0.split_off("preview-");
+        drive.restore(image);
+        open(&drive).await;
+        let (store, _) = open(&drive).await;
+        match change {
+            0 => store.save(Register::Vote, vec![2]).await.unwrap(),
+            1 => append(&store, 3).await.unwrap(),
+            2 => store.truncate(2),
+            _ => store.purge(9, vec![]),
+        }
+        store.flush().await.unwrap();
+        let mut image = drive.image();
+        image.0.extend(previews);
+        drive.restore(image);
+        for _ in 0..2 {
+            assert_eq!(open(&drive).await.0.range(), expected, "change {change}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_only_inspected_changes_neither_its_folder_nor_its_witness() {
+    let (drive, image, [_, witness]) = left_with_previews().await;
+    drive.restore(image.clone());
+    drive.mount().set_witness(witness).unwrap();
+    let inspected = Store::inspect(drive.mount()).await.unwrap();
+    assert_eq!(inspected.store().read(4..9, usize::MAX).await.unwrap(), [entry(4)]);
+    inspected.store().close().await.unwrap();
+    assert_eq!((drive.image().0, drive.mount().witness().unwrap()), (image.0, witness));
 }

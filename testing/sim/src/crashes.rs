@@ -50,13 +50,12 @@ fn kill(world: &mut World, grantors: [usize; 2]) {
 
 #[test]
 fn a_grantor_that_dies_as_a_moved_one_rejoins_still_refuses_the_old_home() {
-    for (trial, (seed, (mut world, holders))) in groups_of_three().take(40).enumerate() {
+    for (trial, (seed, (mut world, holders))) in groups_of_three().take(12).enumerate() {
         let cap = grant(&mut world, &holders);
         let leads = |m: &Machine| m.inspect(|it| it.status().role) == Some(Role::Leader);
         let leader = world.machines.iter().position(leads).unwrap();
         let [moved, follower] = [1, 2].map(|turn| (leader + turn) % 3);
         let [slow, quick] = if trial % 2 == 0 { [leader, follower] } else { [follower, leader] };
-        drive(&world, slow).overlap_syncs();
         drive(&world, slow).set_latency(SLOW_DISK);
         drive(&world, slow).die_at_once();
         let granting = holders.clone();

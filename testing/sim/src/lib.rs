@@ -79,7 +79,7 @@ pub fn run(seed: u64) -> Run {
         world.net.claim_sites(seed);
     }
     if seed % 19 < 6 {
-        world.machines.iter().filter_map(|it| it.grantor()).for_each(|it| it.drive.overlap_syncs());
+        world.machines.iter().filter_map(|it| it.grantor()).for_each(|it| it.drive.die_at_once());
     }
     let failure = process::catching_panics(|| world.play()).err();
     let failure = failure.map(|failure| format!("at {} ms: {failure}", world.now));

@@ -17,6 +17,7 @@ use super::protocol::{self, Opening, Positions, RaftReply, Request, Response, VE
 use crate::access::Required;
 use crate::detector::BEACON_EVERY;
 use crate::node::{Node, REMOVED};
+use crate::raft::log::lacks_room;
 use crate::raft::{LogId, Vote, machine};
 use crate::recovery::rule::{Report, Trust};
 use crate::recovery::starts::Starts;
@@ -359,8 +360,18 @@ async fn install_snapshot(node: &Node, mut connection: Connection, vote: Vote) -
     if !replica.log.hear(replica.members.me(), connection.remote, &theirs) {
         return Err(held_back());
     }
-    let incoming = replica.log.store.receive_snapshot().await?;
-    let snapshot = machine::describe(protocol::receive_snapshot(&mut connection, incoming).await?)?;
+    let receive = async {
+        let incoming = replica.log.store.receive_snapshot().await?;
+        protocol::receive_snapshot(&mut connection, incoming).await
+    };
+    let snapshot = match receive.await {
+        Err(error) if lacks_room(&error) => {
+            node.counters.disk_failures.add(1);
+            replica.log.pause_after_failed_snapshot(&error).await;
+            return Err(error);
+        }
+        received => machine::describe(received?)?,
+    };
     drop_conflict(&replica, vote, snapshot.meta.last_log_id).await?;
     let installed = replica.raft.install_full_snapshot(vote, snapshot).await;
     connection.writer.send(&(replica.log.starts(), installed.map_err(io::Error::other)?.vote)).await

@@ -1,6 +1,7 @@
 //! Raft's log, vote and snapshot, kept in a [`Store`].
 
 mod index;
+mod room;
 mod trust;
 mod writes;
 
@@ -10,10 +11,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_ledger::snapshot::Envelope;
+use countdown_ledger::{FORMAT, Ledger};
 use countdown_model::{DeviceId, Position};
 use countdown_storage::{Condition, Disk, Register, Store};
 use countdown_upgrade::Upgradable;
 use countdown_wire::decode;
+use openraft::EntryPayload;
 use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -23,11 +27,14 @@ use tokio::time::Instant;
 
 use super::{Entry, LogId, SnapshotFile, Vote};
 use crate::checks::rule::StoredStops;
-use crate::recovery::rule::LogEnd;
+use crate::entry::Proposal;
+use crate::recovery::rule::{LogEnd, memberships_in_force};
 use crate::recovery::starts::Starts;
-use crate::state::{Head, State};
+use crate::state::{Head, State, unreadable};
 use index::Index;
 pub use index::MemberHistory;
+use room::SnapshotFailure;
+pub use room::lacks_room;
 
 /// How much of the log is read at once. More fits a frame only if it is one entry.
 const PAGE_BYTES: usize = 1 << 20;
@@ -53,16 +60,25 @@ struct DiskState {
     writes: VecDeque<Instant>,
     /// Why a member could not be sent the snapshot or an entry.
     unreadable: Option<String>,
+    /// Until the next snapshot is installed.
+    snapshot_failure: Option<SnapshotFailure>,
 }
 
 impl Log {
+    /// A folder of a later release is refused as `Unsupported`, and stays as it was.
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
-        let (store, condition) = Store::open(disk).await?;
+        let inspected = Store::inspect(disk).await?;
         let (index, disk, starts) = Default::default();
-        let log = Self { store, index, disk, starts };
-        log.disk.lock().witnessed = condition == Condition::Current;
-        match log.build_index().await {
-            Ok(()) => Ok((log, condition)),
+        let mut log = Self { store: inspected.store().clone(), index, disk, starts };
+        let open = async {
+            log.check_format().await?;
+            log.build_index().await?;
+            let (_, condition) = inspected.open().await?;
+            log.disk.lock().witnessed = condition == Condition::Current;
+            log.align_with_snapshot().await.map(|()| condition)
+        };
+        match open.await {
+            Ok(condition) => Ok((log, condition)),
             Err(error) => log.store.close().await.and(Err(error)),
         }
     }
@@ -159,7 +175,21 @@ impl Log {
         {
             entries.pop();
         }
-        entries.iter().map(|entry| Ok(decode(entry)?.0)).collect()
+        entries.iter().map(|entry| decode_stored(entry)).collect()
+    }
+
+    /// A page for another member. A sole voter first stores a change of members. If it lost that, it would
+    /// go on committing alone, while the other's log said that it could not.
+    pub async fn page_to_send(&self, range: Range<Position>) -> io::Result<Vec<Entry>> {
+        let page = self.page(range).await?;
+        if page.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_))) {
+            let MemberHistory { memberships, latest_is_committed, .. } = self.member_history()?;
+            let in_force = memberships_in_force(&memberships, latest_is_committed);
+            if in_force.iter().any(|it| it.voter_ids().count() == 1) {
+                self.store.flush().await?;
+            }
+        }
+        Ok(page)
     }
 
     /// The state after the last entry, committed or not. `None` if the disk is empty.
@@ -183,7 +213,7 @@ impl Log {
         let write = move |out: &mut dyn io::Write| state.ledger.write_to(out);
         let started = Instant::now();
         let snapshot = self.store.write_snapshot(position, head, write).await?;
-        self.store.install(&snapshot).await?;
+        self.install(&snapshot).await?;
         log_if_long(
             &format!("writing a snapshot of {} MiB", snapshot.info().length >> 20),
             started,
@@ -201,6 +231,17 @@ impl Log {
         self.purge(head.applied).await
     }
 
+    /// Looks at all that names a format, but for the entries.
+    async fn check_format(&self) -> io::Result<()> {
+        self.head()?;
+        self.last_witness()?;
+        let Some(snapshot) = self.store.snapshot() else { return Ok(()) };
+        match Envelope::read_from(&snapshot.chunk(0, 64).await?[..]) {
+            Ok(later) if later.version > FORMAT.into() => Ledger::from_envelope(later).map(drop),
+            _ => Ok(()),
+        }
+    }
+
     async fn build_index(&self) -> io::Result<()> {
         self.starts.send_replace(self.register(Register::Starts)?.unwrap_or_default());
         let mut index = Index::default();
@@ -208,14 +249,21 @@ impl Log {
         while let page = self.page(index.end..Position::MAX).await?
             && !page.is_empty()
         {
-            page.iter().for_each(|entry| index.push(entry));
+            for entry in &page {
+                if let EntryPayload::Normal(Proposal::Epoch { format, .. }) = entry.payload
+                    && format > FORMAT
+                {
+                    return Err(unreadable(entry.log_id.index));
+                }
+                index.push(entry);
+            }
         }
         *self.index.lock() = index;
-        self.clone().align_with_snapshot().await
+        Ok(())
     }
 
     fn register<T: DeserializeOwned>(&self, register: Register) -> io::Result<Option<T>> {
-        self.store.get(register).map(|bytes| Ok(decode(&bytes)?.0)).transpose()
+        self.store.get(register).map(|bytes| decode_stored(&bytes)).transpose()
     }
 }
 
@@ -236,6 +284,12 @@ pub async fn load_state(snapshot: &SnapshotFile) -> io::Result<State> {
     Ok(State { head, ledger: snapshot.read(|input| Upgradable::read_from(input)).await? })
 }
 
+/// The store has checked the bytes, so those that make no sense are of a later release.
+fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    let why = "the data folder has a format that is unknown to this release; upgrade Countdown";
+    Ok(decode(bytes).map_err(|_| io::Error::new(io::ErrorKind::Unsupported, why))?.0)
+}
+
 fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     postcard::to_stdvec(value).map_err(io::Error::other)
 }
@@ -244,10 +298,8 @@ fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
 mod tests {
     use countdown_model::group::Roster;
     use countdown_storage::SimDrive;
-    use openraft::EntryPayload;
 
     use super::*;
-    use crate::entry::Proposal;
 
     const OLD_LEDGER: &[u8] =
         include_bytes!("../../../ledger/tests/ledger/stored/removed-owner.ledger");
@@ -272,6 +324,39 @@ mod tests {
         ))?;
         log.save_state(state).await?;
         assert_eq!(log.head()?.map(|head| head.applied.index), Some(2));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_folder_of_a_later_release_is_refused_unchanged() -> io::Result<()> {
+        let ledger = Upgradable::read_from(OLD_LEDGER)?;
+        let roster = Roster { group: ledger.group(), members: Vec::new() };
+        let head = State::genesis(&roster, (*ledger).clone())?.head.encode()?;
+        let later_ledger = [&b"CDLEDGER"[..], &u32::from(FORMAT + 1).to_le_bytes()].concat();
+        let epoch = Proposal::Epoch { token: 0, at_unix_ms: 0, format: FORMAT + 1 };
+        let (log_id, payload) = (LogId::new_term_index(1, 1), EntryPayload::Normal(epoch));
+        let epoch = encode(&Entry { log_id, payload })?;
+        for what in ["head", "ledger", "epoch", "entry", "witness"] {
+            let drive = SimDrive::new(1);
+            let (store, _) = Store::open(drive.mount()).await?;
+            let head = if what == "head" { vec![99] } else { head.clone() };
+            let bytes = if what == "ledger" { later_ledger.clone() } else { OLD_LEDGER.into() };
+            let write = move |out: &mut dyn io::Write| out.write_all(&bytes);
+            store.install(&store.write_snapshot(0, head, write).await?).await?;
+            match what {
+                "epoch" => store.append([(1, epoch.clone().into())], drop),
+                "entry" => store.append([(1, vec![99; 9].into())], drop),
+                "witness" => store.save(Register::LastWitness, vec![99]).await?,
+                _ => {}
+            }
+            store.caught_up().await?;
+            store.close().await?;
+
+            let before = (drive.image().0, drive.mount().witness()?);
+            let refusal = Log::open(drive.mount()).await.err().map(|error| error.kind());
+            assert_eq!(refusal, Some(io::ErrorKind::Unsupported), "{what}");
+            assert!((drive.image().0, drive.mount().witness()?) == before, "{what}");
+        }
         Ok(())
     }
 }

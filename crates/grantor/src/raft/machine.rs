@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use countdown_host::stalls::Stopwatch;
-use countdown_ledger::Format;
 use countdown_model::Position;
 use countdown_model::group::Roster;
 use futures::{Stream, TryStreamExt};
@@ -26,8 +25,6 @@ use crate::stats::Counters;
 
 /// What an entry takes in the log beyond its contents, roughly.
 const ENTRY_BYTES: usize = 64;
-/// Until this format is in force, a grantor may go back to a program that reads no previews.
-const FORMAT_OF_PREVIEWS: Format = 9;
 
 /// This replica's copy of the state, and all that applying an entry touches.
 pub struct Core {
@@ -56,6 +53,7 @@ pub struct Builder {
     /// Taken by the work in the background, so that its pages are freed there.
     state: Option<State>,
     log: Log,
+    counters: Arc<Counters>,
 }
 
 impl Core {
@@ -154,21 +152,19 @@ impl RaftStateMachine<Types> for Machine {
                 responder.send(());
             }
         }
-        if self.core.applied().format >= FORMAT_OF_PREVIEWS {
-            self.log.store.allow_previews();
-        }
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         *self.core.backlog.lock() = Backlog::default();
         self.core.counters.snapshots_taken.add(1);
-        Builder { state: Some(self.core.state.read().clone()), log: self.log.clone() }
+        let state = Some(self.core.state.read().clone());
+        Builder { state, log: self.log.clone(), counters: self.core.counters.clone() }
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, file: SnapshotFile) -> io::Result<()> {
         let state = load_state(&file).await?;
-        self.log.store.install(&file).await?;
+        self.log.install(&file).await?;
         self.core.skip_to(state);
         Ok(())
     }
@@ -181,9 +177,17 @@ impl RaftStateMachine<Types> for Machine {
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotFile;
 
+    /// Raft would stop at an error. The log still has everything, so it is given the last snapshot again.
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let state = self.state.take().ok_or_else(|| io::Error::other("it was built already"))?;
-        describe(self.log.save_state(state).await?)
+        let error = match self.log.save_state(state).await {
+            Ok(snapshot) => return describe(snapshot),
+            Err(error) => error,
+        };
+        self.log.store.check()?;
+        self.counters.disk_failures.add(1);
+        self.log.pause_after_failed_snapshot(&error).await;
+        describe(self.log.store.snapshot().ok_or(error)?)
     }
 }
 

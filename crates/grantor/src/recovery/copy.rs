@@ -54,7 +54,7 @@ pub async fn entries(log: &Log, from: Position) -> Option<Response> {
     };
     // Read first, since an entry may be replaced until it is committed.
     let committed = log.committed().ok()?.map_or(0, |id| id.index);
-    let entries = log.page(from..Position::MAX).await;
+    let entries = log.page_to_send(from..Position::MAX).await;
     let entries = entries.inspect_err(|error| log.note_unreadable(error)).ok()?;
     // The log may have been cut at either end meanwhile.
     let intact = log.id_at(previous.index) == Some(previous);
@@ -78,7 +78,7 @@ async fn fetch_snapshot(source: DeviceId, members: &Members, log: &mut Log) -> i
     let opening = Opening::FetchSnapshot(members.group);
     let mut connection = protocol::open(&*members.network, &source, opening).await?;
     let incoming = log.store.receive_snapshot().await?;
-    log.store.install(&protocol::receive_snapshot(&mut connection, incoming).await?).await?;
+    log.install(&protocol::receive_snapshot(&mut connection, incoming).await?).await?;
     log.align_with_snapshot().await
 }
 

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::members::protocol::{Request, Response};
 use crate::members::{Channel, Members};
 use crate::node::Node;
-use crate::raft::log::{Log, MemberHistory, end_of};
+use crate::raft::log::{Log, MemberHistory, end_of, lacks_room};
 use crate::raft::{self, LogId};
 use crate::removals::Stage;
 use rule::{Obstacle, Report, Round, Step, Trust};
@@ -116,12 +116,22 @@ pub(crate) async fn recover(
             }
             Err(error) => error,
         };
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::Unsupported) {
+        if error.kind() == io::ErrorKind::Unsupported {
             return Err(error);
+        }
+        if lacks_room(&error) {
+            log.store.check()?;
+            node.counters.disk_failures.add(1);
+            node.set_trouble(format!("{cause}; {}", no_room(&error)));
+            log.pause_after_failed_snapshot(&error).await;
         }
         tracing::info!(%error, "catching up starts over");
         sleep(RETRY_AFTER).await;
     }
+}
+
+fn no_room(error: &io::Error) -> String {
+    format!("it cannot copy the ledger ({error}); make room on its disk, and it resumes by itself")
 }
 
 fn twin_at(address: &str) -> String {

@@ -12,6 +12,7 @@
 //! 4. If one of those does not answer, it waits. Only a tombstone in an answer's log excuses one.
 //! 5. If the newest log has one voter, it waits too. That voter commits alone, so no answer can show
 //!    that the log is whole. Someone must vouch for it, or name the members that it has missed.
+//!    It stores a change of members before it sends one, so no log has two voters while it commits alone.
 //!
 //! Until it is trusted the replica runs no Raft at all, so it cannot vote, lead or acknowledge.
 

@@ -23,6 +23,7 @@ mod releases;
 mod replaced;
 mod rush;
 mod serving;
+mod short_disk;
 mod sites;
 mod sole_voter;
 mod stalls;

@@ -7,7 +7,7 @@ use countdown_model::{Outcome, Refusal};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::Group;
 
-use crate::cluster::{Cluster, command, grant, is_live};
+use crate::cluster::{Cluster, command, eventually, grant, is_live};
 use crate::moved::{assert_no_answer, record_witness_as, start_on};
 use crate::replaced::add_another;
 
@@ -105,6 +105,33 @@ async fn the_founders_word_is_refused_while_the_last_machine_may_hold_a_witness(
     start_on(&mut cluster, 0, elsewhere).await;
     cluster.trouble(0, "prepare-move").await;
     assert_eq!(add_again(&cluster, &group).await.unwrap_err().outcome(), Outcome::Denied);
+    assert_eq!(cluster.grantor(0).status().role, Role::Recovering);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_founders_word_is_refused_if_a_learner_has_applied_more() {
+    let (mut cluster, group) = Cluster::founded(1).await;
+    let (cap, learner) = (grant(&group).await, cluster.another().await);
+    // The addition is given up while the newcomer cannot catch up.
+    cluster.members[learner].drive.set_room_for_snapshots(false);
+    let adding = Group::new(cluster.admin.clone(), group.roster());
+    let endpoint = cluster.members[learner].endpoint.clone();
+    tokio::select! {
+        added = async move { add(&adding, endpoint).await } => panic!("{added:?}"),
+        () = cluster.trouble(learner, "make room") => {}
+    }
+    let copy = copy_home(&mut cluster).await;
+    cluster.members[learner].drive.set_room_for_snapshots(true);
+    command(&group, Command::Revoke { cap }).await;
+    let revoked_at = cluster.grantor(0).status().applied;
+    let has_it = || (cluster.grantor(learner).status().applied >= revoked_at).then_some(());
+    eventually("the learner applies the revocation", has_it).await;
+
+    start_from(&mut cluster, copy).await;
+    cluster.trouble(0, WAITS).await;
+    let forgetful = Group::new(cluster.admin.clone(), cluster.roster_of(&[0]));
+    let refusal = add_again(&cluster, &forgetful).await.unwrap_err();
+    assert!(refusal.to_string().contains("folder is old"), "{refusal}");
     assert_eq!(cluster.grantor(0).status().role, Role::Recovering);
 }
 

@@ -4,10 +4,9 @@ use std::io;
 
 use countdown_model::{DeviceId, Position};
 use countdown_storage::Register;
-use countdown_wire::decode;
 use tokio::time::Instant;
 
-use super::{Log, encode};
+use super::{Log, decode_stored, encode};
 use crate::recovery::starts::Starts;
 use crate::recovery::vouching::LastWitness;
 
@@ -42,7 +41,7 @@ impl Log {
     /// What the folder records of the last witness that proved it.
     pub fn last_witness(&self) -> io::Result<LastWitness> {
         match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
-            Some(bytes) => Ok(decode(&bytes)?.0),
+            Some(bytes) => decode_stored(&bytes),
             None => Ok(LastWitness::Unrecorded),
         }
     }

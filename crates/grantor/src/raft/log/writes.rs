@@ -51,7 +51,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        self.page(start..end).await
+        self.page_to_send(start..end).await
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
