@@ -3,7 +3,8 @@
 //! | Work that waits for | Runs |
 //! |---|---|
 //! | A disk | In the runtime's pool, which has [no ceiling](POOL_THREADS) in `serve`. [`Places`] bound each share's part |
-//! | Such work, or a lock whose holder may await anything | [`on_own_thread`] |
+//! | Such work | [`on_own_thread`] |
+//! | A lock whose holder may await anything | [`behind_lock`] |
 //! | A disk, in a `drop` | [`InPlace`] |
 //!
 //! Nothing that all shares need may be held meanwhile. See `journal/waits-that-hold-up-one-share.md`.
@@ -17,18 +18,41 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::spawn_blocking;
 
 /// More than any system gives a process. Enough hung shares would reach any real ceiling.
 pub const POOL_THREADS: usize = 1 << 22;
 
-/// Runs `work` on a new thread, where it may block between its awaits. It runs to its end even if the
-/// caller is dropped. Fails if the system has no thread to give, or if `work` panics.
+/// Runs `work` on a new thread, where it may block between its awaits. Once begun, it runs to its end even
+/// if the caller is dropped. Fails if `work` panics.
 pub async fn on_own_thread<T: Send + 'static>(
     work: impl AsyncFnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
-    let (runtime, (sender, result)) = (Handle::current(), oneshot::channel());
-    let run = move || _ = sender.send(runtime.block_on(work()));
-    std::thread::Builder::new().name("waiting".into()).spawn(run)?;
+    // If the system has no thread to give, the pool has them all. It can spare one.
+    static BORROWED: Semaphore = Semaphore::const_new(1);
+    let runtime = Handle::current();
+    run_apart(move || runtime.block_on(work()), BORROWED.acquire()).await
+}
+
+/// The same, for `work` that awaits nothing.
+pub async fn behind_lock<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    run_apart(work, async {}).await
+}
+
+/// With no new thread, `work` goes to the pool, and holds the result of `leave` meanwhile.
+async fn run_apart<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+    leave: impl Future<Output: Send + 'static>,
+) -> io::Result<T> {
+    let (sender, result) = oneshot::channel();
+    let job = Arc::new(Mutex::new(Some(move || _ = sender.send(work()))));
+    let run = move || _ = job.lock().take().map(|job| job());
+    if std::thread::Builder::new().name("waiting".into()).spawn(run.clone()).is_err() {
+        let leave = leave.await;
+        spawn_blocking(move || (run(), leave).0);
+    }
     result.await.map_err(|_| io::Error::other("a thread has panicked"))
 }
 
@@ -101,7 +125,7 @@ mod tests {
     use std::time::Duration;
 
     use tokio::runtime::Builder;
-    use tokio::task::{JoinSet, spawn_blocking};
+    use tokio::task::JoinSet;
     use tokio::time::timeout;
 
     use super::*;

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
 use countdown_content::Library;
-use countdown_host::blocking::on_own_thread;
+use countdown_host::blocking::behind_lock;
 use countdown_host::{durable, files};
 use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
@@ -438,7 +438,7 @@ impl<'a> ShareRecords<'a> {
         work: impl FnOnce(&ShareRecords) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
         let home = self.0.clone();
-        on_own_thread(async move || work(&ShareRecords(&home))).await.map_err(local)?
+        behind_lock(move || work(&ShareRecords(&home))).await.map_err(local)?
     }
 
     /// For `work` that waits for a store's disk.

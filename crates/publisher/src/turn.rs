@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use countdown_host::Turn;
-use countdown_host::blocking::{InPlace, on_own_thread};
+use countdown_host::blocking::{InPlace, behind_lock};
 use countdown_mirror::hold_off_pruning;
 use countdown_model::words::shown;
 use countdown_model::{Name, Refusal};
@@ -23,12 +23,12 @@ pub struct PublishingTurn {
 impl PublishingTurn {
     pub async fn take(home: &Home, share: &Name, folder: &Path) -> Result<Self, Refusal> {
         let own = (home.clone(), share.clone(), folder.to_owned());
-        let take = async move || -> io::Result<_> {
+        let take = move || -> io::Result<_> {
             let (home, share, folder) = own;
             let in_home = Turn::take(lock_in(&home, &share)?)?;
             Ok((in_home, InPlace::new(take_folders_turn(&folder, &share)?)))
         };
-        let taken = on_own_thread(take).await.flatten();
+        let taken = behind_lock(take).await.flatten();
         let (_home, _folder) = taken.map_err(|error| {
             let why = format!("cannot take a turn at `{}`: {error}", shown(folder));
             match error.kind() {

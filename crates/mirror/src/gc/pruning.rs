@@ -163,11 +163,11 @@ pub async fn hold_off_pruning(home: &Home, name: &Name) -> Result<Turn, Refusal>
 
 async fn take_turn(home: &Home, name: &Name) -> std::io::Result<Turn> {
     let (folder, name) = (home.path().join(LOCKS), format!("{name}.lock"));
-    let take = async move || {
+    let take = move || {
         files::private_folder(&folder)?;
         Turn::take(File::options().append(true).create(true).open(folder.join(name))?)
     };
-    countdown_host::blocking::on_own_thread(take).await?
+    countdown_host::blocking::behind_lock(take).await?
 }
 
 fn no_turn(error: std::io::Error) -> Refusal {
