@@ -19,7 +19,7 @@ The last round had given each share 8 threads of its own for reads. That moved t
 
 1. In `serve` the pool has no ceiling. So no job waits for a thread that another share holds.
 2. The bound is for each share instead. `Places` gives each some of its own, beside a common stock that a hung share may use up. Reads, deliveries and a mirror's turns had three copies of that idea, or lacked it.
-3. Whatever waits for the pool, or for a lock whose holder awaits, has a thread of its own. So a pool that cannot grow, as in a small container, is slow and not stuck.
+3. Whatever waits for the pool, or for a lock whose holder awaits, has a thread of its own. If the system refuses that thread, as in a small container, it borrows one from the pool, and publications do so one at a time. We first let that case fail, which broke `share` under a limit of six threads.
 4. A drop that may wait for a disk first hands its worker's other tasks to another thread.
 
 ## Options
@@ -44,3 +44,17 @@ An attempt whose probe is unanswered gives its turns back and goes on. So copies
 ## The lock on records
 
 A restore can give a share's number to another share, so a review must end before any version is bound. That is why the lock covered the home. Now a review holds it alone, and only if some record is of another group or unreadable. A change to one record shares it, and holds a lock of that share. Release 0.8 takes the same file alone, so the two releases still exclude each other in one home.
+
+## With the deadlock gone
+
+A debug build, on four cores of a busy machine.
+
+| Work | Result |
+|---|---|
+| 500 shares get a delivery at once | All pass within 3.4 s. The server peaks at 884 threads and 156 MiB. Release 0.8 deadlocks |
+| The same, while two other crowds use those cores | 334 pass. The others are told to try later, or outlast the script's 45 s. Nothing hangs afterwards |
+| 2,000 shares, 200 at a time | All pass within 5.6 s each. A delivery costs the server 26 ms of processor time, against 15 among 500 shares, as each turn reads the list of all shares |
+| 73 tests of deliveries and mirrors, with a pool of two threads | All pass |
+| A mirror starts with 5,000 owners' copies behind | No deadlock, and reads go on. But an offer of another share had no answer in 10 s |
+
+That last mirror kept just one core busy. From reading, there were two causes. After each attempt's end, the loop that also answers offers went over all copies. And all 5,000 attempts put their questions to the grantors ahead of the offer's. Now an end costs no look at the others. Copies that were behind at the start, or have failed, begin 16 at a time, and each gives up that place after a second. A new version or request passes them.

@@ -45,7 +45,7 @@ fn a_hung_folder_stops_no_delivery_to_another_share() {
     let owner = cluster.device("peer-1");
     let [hung, sound] = [("disk/archive", "archive"), ("show", "show")].map(|(folder, name)| {
         write(cluster.path(folder).join("plate"), name);
-        owner.ok(&format!("share {folder} --name {name}"));
+        owner.ok(&format!("share {folder} --name {name} --settle 0"));
         owner.ok(&format!("receive {name}"));
         move |cluster: &Cluster| {
             cluster.device("peer-1").ok(&format!("grant {name} --to agent-1 --writes 1m"))

@@ -12,11 +12,12 @@ use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_on_demand::OnDemand;
 use countdown_wire::Home;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::attempt::Attempt;
 use crate::holding::LocalShare;
@@ -32,6 +33,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(250);
 const DAMAGE_POLL: Duration = Duration::from_secs(2);
 /// Each read of a file that cannot be had again withdraws it anew, so repairs are spaced out.
 const REPAIR_SPACING: Duration = Duration::from_secs(60);
+/// How long an attempt keeps its place among the [starts](Turns::queue_start), so that no owner can hold them.
+const START: Duration = Duration::from_secs(1);
 
 /// Makes a device's library hold what the ledger says that it mirrors.
 #[derive(Clone)]
@@ -146,7 +149,10 @@ impl Replicator {
     async fn follow(&self, latest: &watch::Sender<Vec<Appointment>>, nudged: impl AsyncFn()) {
         let (mut copies, mut tasks) = (BTreeMap::<Name, Tended>::new(), JoinSet::new());
         let common = Common { turns: Turns::new(), latest: latest.subscribe() };
-        let (mut backoff, mut next_repair) = (Backoff::new(FIRST_RETRY, ROUND), Instant::now());
+        let mut backoff = Backoff::new(FIRST_RETRY, ROUND);
+        // What a look for damage finds may be out of date for a copy whose task has ended since it began.
+        let (mut damage, mut ended_since, mut next_damage) =
+            (None, BTreeSet::new(), Instant::now());
         loop {
             let looked = Instant::now();
             let pause = match self.client.appointments().await {
@@ -164,24 +170,35 @@ impl Replicator {
                 }
             };
             let began = Instant::now();
+            let retries = copies.values().filter_map(|it| it.retry(looked));
+            let mut next = retries.fold(began + pause, Ord::min);
+            // Thousands of tasks may end in a round, so the end of one costs no look at the others.
             loop {
-                let idle =
-                    copies.iter().filter_map(|(share, it)| Some((share.clone(), it.losses()?)));
-                let idle = BTreeMap::from_iter(idle);
-                let next =
-                    copies.values().filter_map(|it| it.retry(looked)).fold(began + pause, Ord::min);
                 tokio::select! {
                     biased;
                     Some(ended) = tasks.join_next() => {
                         let (share, ended) = ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-                        if !copies.entry(share).or_default().end(ended, Instant::now(), self.random()) {
+                        ended_since.insert(share.clone());
+                        let copy = copies.entry(share).or_default();
+                        if !copy.end(ended, Instant::now(), self.random()) {
+                            next = copy.retry(looked).map_or(next, |it| it.min(next));
                             continue;
                         }
                     }
                     () = nudged() => copies.values_mut().for_each(Tended::stop_waiting),
-                    shares = self.damage(&idle, next_repair) => {
-                        next_repair = Instant::now() + REPAIR_SPACING;
-                        shares.into_iter().for_each(|it| copies.entry(it).or_default().note_damage());
+                    () = sleep_until(next_damage), if damage.is_none() && !copies.is_empty() => {
+                        ended_since.clear();
+                        damage = Some(Box::pin(self.withdrawn_files()));
+                        continue;
+                    }
+                    Some(withdrawn) = OptionFuture::from(damage.as_mut()) => {
+                        let others = copies.iter_mut().filter(|it| !ended_since.contains(it.0));
+                        let is_any = self.note_damage(others, &withdrawn.unwrap_or_default());
+                        let rest = if is_any { REPAIR_SPACING } else { DAMAGE_POLL };
+                        (damage, next_damage) = (None, Instant::now() + rest);
+                        if !is_any {
+                            continue;
+                        }
                     }
                     () = sleep_until(next) => {}
                 }
@@ -198,21 +215,58 @@ impl Replicator {
         tasks: &mut JoinSet<(Name, Ended)>,
         common: &Common,
     ) {
+        // Without that version, the library could not even withdraw a file.
+        let complete = appointments.iter().filter(|it| it.is_complete());
+        let mut lost = BTreeMap::from_iter(complete.map(|it| (it.share_id, it.newest.root)));
+        let library = self.library.clone();
+        let lost = blocking(move || {
+            lost.retain(|share, root| library.catalog(*share, *root).is_err());
+            lost
+        });
+        let lost = lost.await;
         for appointment in appointments {
             let copy = copies.entry(appointment.share.clone()).or_default();
-            // Without that version, the library could not even withdraw a file.
-            if appointment.is_complete()
-                && !self.has_version(appointment.share_id, appointment.newest.root).await
-            {
+            if lost.contains_key(&appointment.share_id) {
                 copy.note_damage();
             }
+            let must_queue = !appointment.is_complete() && !copy.is_news(appointment);
             if let Some(memory) = copy.start(appointment, Instant::now()) {
-                tasks.spawn(self.clone().tend(appointment.clone(), memory, common.clone()));
+                let (own, appointment, common) =
+                    (self.clone(), appointment.clone(), common.clone());
+                match must_queue {
+                    true => tasks.spawn(own.queue_and_tend(appointment, memory, common)),
+                    false => tasks.spawn(own.tend(appointment, memory, common)),
+                };
             }
         }
         let mirrored: BTreeSet<_> = appointments.iter().map(|it| &it.share).collect();
         copies.retain(|share, copy| copy.is_busy() || mirrored.contains(share));
         self.failures.lock().retain(|share, _| mirrored.contains(share));
+    }
+
+    async fn queue_and_tend(
+        self,
+        appointment: Appointment,
+        memory: Memory,
+        mut common: Common,
+    ) -> (Name, Ended) {
+        let is_news = |all: &Vec<Appointment>| {
+            let own = latest_of(&appointment, all);
+            own.is_some_and(|it| (it.target, it.asked) != (appointment.target, appointment.asked))
+        };
+        let place = tokio::select! {
+            biased;
+            place = common.turns.queue_start() => place,
+            _ = common.latest.wait_for(is_news) => {
+                return (appointment.share.clone(), Attempt::new(&self, &appointment, memory).ended(false));
+            }
+        };
+        let mut work = Box::pin(self.tend(appointment, memory, common));
+        if let Ok(ended) = timeout(START, &mut work).await {
+            return ended;
+        }
+        drop(place);
+        work.await
     }
 
     /// Makes one attempt at a copy.
@@ -223,10 +277,9 @@ impl Replicator {
         mut common: Common,
     ) -> (Name, Ended) {
         let (share, version) = (appointment.share.clone(), appointment.newest.root);
-        // They are in the order of their shares' numbers, and thousands of tasks may be asking.
         let has_moved_on = |all: &Vec<Appointment>| {
-            let own = all.binary_search_by_key(&appointment.share_id, |it| it.share_id);
-            own.is_ok_and(|at| all[at].target.revision > appointment.target.revision)
+            latest_of(&appointment, all)
+                .is_some_and(|it| it.target.revision > appointment.target.revision)
         };
         let copying = self.copying.of(appointment.share_id);
         let attempt = Attempt::new(&self, &appointment, memory).counting_in(&copying.bytes_done);
@@ -305,23 +358,26 @@ impl Replicator {
         self.client.group().network().random()
     }
 
-    /// Completes, no sooner than `from`, with those of `shares` that have withdrawn files, or
-    /// more losses than are given.
-    async fn damage(&self, shares: &BTreeMap<Name, u64>, from: Instant) -> BTreeSet<Name> {
-        if shares.is_empty() {
-            return std::future::pending().await;
-        }
-        sleep_until(from).await;
-        loop {
-            let problems = self.withdrawn_files().await.unwrap_or_default();
-            let damaged = problems.into_iter().map(|problem| problem.share);
-            let lossy = shares.iter().filter(|(it, losses)| self.library.losses(it) != **losses);
-            let damaged = damaged.filter(|share| shares.contains_key(share));
-            let damaged = BTreeSet::from_iter(damaged.chain(lossy.map(|(it, _)| it.clone())));
-            if !damaged.is_empty() {
-                return damaged;
+    /// Marks the idle copies that have `withdrawn` files or new losses. False if there are none.
+    fn note_damage<'a>(
+        &self,
+        copies: impl Iterator<Item = (&'a Name, &'a mut Tended)>,
+        withdrawn: &[Problem],
+    ) -> bool {
+        let withdrawn = BTreeSet::from_iter(withdrawn.iter().map(|it| &it.share));
+        let mut is_any = false;
+        for (share, copy) in copies {
+            let Some(known) = copy.losses() else { continue };
+            if withdrawn.contains(share) || self.library.losses(share) != known {
+                copy.note_damage();
+                is_any = true;
             }
-            sleep(DAMAGE_POLL).await;
         }
+        is_any
     }
+}
+
+/// They are in the order of their shares' numbers, and thousands of tasks may be asking.
+fn latest_of<'a>(earlier: &Appointment, all: &'a [Appointment]) -> Option<&'a Appointment> {
+    all.get(all.binary_search_by_key(&earlier.share_id, |it| it.share_id).ok()?)
 }

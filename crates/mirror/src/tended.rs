@@ -87,6 +87,12 @@ impl Default for Tended {
 }
 
 impl Tended {
+    /// Whether an owner has published or asked for anything since this run's last task.
+    pub fn is_news(&self, appointment: &Appointment) -> bool {
+        let asks = |it: &Appointment| (it.target, it.asked);
+        self.last.as_ref().is_some_and(|last| asks(last) != asks(appointment))
+    }
+
     /// `Some` if a task should start now.
     pub fn start(&mut self, appointment: &Appointment, now: Instant) -> Option<Memory> {
         if self.is_busy() {

@@ -20,18 +20,26 @@ const SHARED_TURNS: usize = OPEN_COPIES / 4;
 pub struct Turns {
     devices: Arc<Places<DeviceId>>,
     checks: Arc<Semaphore>,
+    starts: Arc<Semaphore>,
 }
 
 impl Turns {
     pub fn new() -> Self {
         let devices = Arc::new(Places::new(1, SHARED_TURNS));
-        Self { devices, checks: Arc::new(Semaphore::new(SHARED_TURNS)) }
+        let places = || Arc::new(Semaphore::new(SHARED_TURNS));
+        Self { devices, checks: places(), starts: places() }
     }
 
     /// For a look at a copy that should be whole, before it asks for a turn. So at a start only a few
     /// of those are ahead of a new version.
     pub async fn queue_check(&self) -> Option<OwnedSemaphorePermit> {
         self.checks.clone().acquire_owned().await.ok()
+    }
+
+    /// For a copy that was behind at the start, or has failed. Thousands of owners may have one, and all
+    /// their questions to the grantors would be ahead of a new version's.
+    pub async fn queue_start(&self) -> Option<OwnedSemaphorePermit> {
+        self.starts.clone().acquire_owned().await.ok()
     }
 
     /// An owner with a limit has only its own turn, so that two copies never count on the same room.
