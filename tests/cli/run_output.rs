@@ -185,6 +185,24 @@ fn what_a_private_job_writes_beside_its_scene_is_delivered_and_nothing_else() {
 }
 
 #[test]
+fn a_private_job_that_writes_under_one_spelling_still_reads_under_the_other() {
+    if !crate::run::has_namespaces() {
+        return;
+    }
+    let (composed, decomposed) = ("d\u{e9}cor", "de\u{301}cor");
+    for (written, read) in [(composed, decomposed), (decomposed, composed)] {
+        let node = Node::with(&[(&format!("{decomposed}/maps/wall"), 9)], "");
+        let node = Node { run: format!("{} --at show --private", node.run), ..node };
+        let script = format!(
+            "ls -R >&2 && ls {read}/maps >&2 && mkdir {written}/maps/out && : >> {written}/maps/wall &&
+            cmp {read}/maps/wall {written}/maps/wall && ls {read}/maps | grep wall > found"
+        );
+        let ran = node.run("", &format!("{script} && rmdir {written}/maps/out"));
+        assert_eq!((ran.code, node.delivered("found")), (0, Some("wall\n".into())), "{ran:?}");
+    }
+}
+
+#[test]
 fn a_private_job_delivers_despite_locks_and_caches_but_never_drops_a_result_or_a_deletion() {
     if !crate::run::has_namespaces() {
         return;

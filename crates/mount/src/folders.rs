@@ -107,7 +107,11 @@ impl Folders {
                 None if position == 0 => (DOTS[0], &dot(folder.clone())),
                 None => (DOTS[1], &dot(folder.parent().unwrap_or_default())),
             };
-            let attributes = inodes.attributes(seen);
+            let spelling = match index {
+                Some(_) => inodes.spelling(inode, name, &seen.path),
+                None => inodes.spelling_of(inode),
+            };
+            let attributes = inodes.attributes(seen, spelling);
             let may_keep = self.state.may_keep_name(seen, &view);
             let name_ttl = if may_keep { ttl(&view, &newest) } else { Duration::ZERO };
             let ttl = self.state.attributes_ttl(&seen.path, &view, &newest);
@@ -115,7 +119,7 @@ impl Folders {
                 Added::No => break,
                 Added::Inode if index.is_some() => {
                     self.state.cached_names.give(inode, name, &view, &newest);
-                    inodes.refer(attributes.ino, seen, may_keep);
+                    inodes.refer(attributes.ino, seen, spelling, may_keep);
                 }
                 Added::Inode | Added::Name => {}
             }
@@ -159,9 +163,12 @@ impl Folders {
         self.state.history.on_use(|dates, now| dates.on_looked_into(path, now));
         let number = view.stamp.number;
         let seen = |((path, kind), date)| Seen { path, kind, date, number };
-        let listing = (entries, names.into_iter().zip(dates).map(seen).collect());
-        let open = OpenFolder { view: view.clone(), listing: Some(listing.clone()) };
-        self.open.lock().insert(handle, open);
+        let shown: Arc<[Seen]> = names.into_iter().zip(dates).map(seen).collect();
+        // Many workers may have one large folder open.
+        let mut open = self.open.lock();
+        let same = open.values().filter_map(|it| it.listing.as_ref()).find(|it| it.1 == shown);
+        let listing = same.cloned().unwrap_or((entries, shown));
+        open.insert(handle, OpenFolder { view: view.clone(), listing: Some(listing.clone()) });
         Ok((view, listing))
     }
 }

@@ -31,8 +31,12 @@ pub struct Inodes {
     pub looks_writable: bool,
 }
 
+/// Tells apart the ways in which the kernel has spelled one path. The default is the composed form.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Spelling(u64);
+
 /// A name as one version has it.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Seen {
     pub path: SharePath,
     pub kind: Kind,
@@ -44,6 +48,7 @@ pub struct Seen {
 struct Node {
     /// In the latest version that it was seen in.
     seen: Seen,
+    spelling: Spelling,
     references: u64,
     /// The page cache may hold its bytes.
     opened: bool,
@@ -76,9 +81,23 @@ impl Inodes {
         Some(Seen { path: path.clone(), number, ..self.seen(inode)? })
     }
 
+    /// How `path` is spelled, if it is reached as `name` in `parent`. An overlay copies a node up under
+    /// one name, and then refuses it under any other. So below one, each spelling has a node of its own.
+    pub fn spelling(&self, parent: INodeNo, name: &str, path: &SharePath) -> Spelling {
+        let above = self.spelling_of(parent);
+        if !self.looks_writable || name == path.name() {
+            return above;
+        }
+        Spelling(digest(&[&above.0.to_le_bytes(), path.as_str().as_bytes(), name.as_bytes()]))
+    }
+
+    pub fn spelling_of(&self, inode: INodeNo) -> Spelling {
+        self.nodes.get(&inode).map(|it| it.spelling).unwrap_or_default()
+    }
+
     /// Counts one reference by the kernel. `inode` must come from [`Self::attributes`].
-    pub fn refer(&mut self, inode: INodeNo, seen: &Seen, is_name_kept: bool) {
-        let node = self.nodes.entry(inode).or_insert_with(|| Node::new(seen));
+    pub fn refer(&mut self, inode: INodeNo, seen: &Seen, spelling: Spelling, is_name_kept: bool) {
+        let node = self.nodes.entry(inode).or_insert_with(|| Node { spelling, ..Node::new(seen) });
         node.references += 1;
         node.is_name_kept |= is_name_kept;
         self.update(inode, seen);
@@ -159,8 +178,8 @@ impl Inodes {
     }
 
     /// With the number that the name has, or would get now.
-    pub fn attributes(&self, seen: &Seen) -> FileAttr {
-        self.describe(self.number(seen), seen)
+    pub fn attributes(&self, seen: &Seen, spelling: Spelling) -> FileAttr {
+        self.describe(self.number(seen, spelling), seen)
     }
 
     pub fn attributes_of(&self, inode: INodeNo) -> Option<FileAttr> {
@@ -172,17 +191,17 @@ impl Inodes {
         self.nodes.get(&inode)?.private.as_ref()
     }
 
-    fn number(&self, seen @ Seen { path, .. }: &Seen) -> INodeNo {
+    fn number(&self, seen @ Seen { path, .. }: &Seen, spelling: Spelling) -> INodeNo {
         if path.is_root() {
             return INodeNo::ROOT;
         }
-        let is_it = |inode: &INodeNo| self.nodes.get(inode).is_some_and(|node| node.is(seen));
-        if let Some(known) = self.at(path).filter(is_it) {
+        let is_it = |node: &Node| node.is(seen) && node.spelling == spelling;
+        if let Some(known) = self.at(path).filter(|it| self.nodes.get(it).is_some_and(is_it)) {
             return known;
         }
         // Names can be chosen to collide, and must still not share their bytes.
-        let mut inode = INodeNo((seen.hash() >> 1).max(1));
-        while self.nodes.get(&inode).is_some_and(|node| !node.is(seen)) {
+        let mut inode = INodeNo(((seen.hash() ^ spelling.0) >> 1).max(1));
+        while self.nodes.get(&inode).is_some_and(|node| !is_it(node)) {
             inode.0 += 1;
         }
         inode
@@ -239,8 +258,8 @@ impl Seen {
 
 impl Node {
     fn new(seen: &Seen) -> Self {
-        let seen = seen.clone();
-        Self { seen, references: 0, opened: false, is_name_kept: false, private: None }
+        let (seen, spelling) = (seen.clone(), Spelling::default());
+        Self { seen, spelling, references: 0, opened: false, is_name_kept: false, private: None }
     }
 
     /// A folder or a link stays one node while it changes, and a file while it gains or loses names.
@@ -271,8 +290,8 @@ mod tests {
 
     fn look_up(inodes: &mut Inodes, path: &str, kind: Kind, number: u64) -> FileAttr {
         let seen = seen(path, kind, number);
-        let attributes = inodes.attributes(&seen);
-        inodes.refer(attributes.ino, &seen, true);
+        let attributes = inodes.attributes(&seen, Spelling(0));
+        inodes.refer(attributes.ino, &seen, Spelling(0), true);
         attributes
     }
 
@@ -290,9 +309,9 @@ mod tests {
     #[test]
     fn a_number_that_is_taken_is_not_given_to_another_path() {
         let (mut inodes, name) = (Inodes::new(), seen("a", FOLDER, 1));
-        let taken = inodes.number(&name);
-        inodes.refer(taken, &seen("b", FOLDER, 1), true);
-        assert_ne!(inodes.number(&name), taken);
+        let taken = inodes.number(&name, Spelling(0));
+        inodes.refer(taken, &seen("b", FOLDER, 1), Spelling(0), true);
+        assert_ne!(inodes.number(&name, Spelling(0)), taken);
     }
 
     #[test]

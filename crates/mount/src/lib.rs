@@ -131,7 +131,7 @@ impl Mount {
         let kind = timeout(TOP_TIME_WAIT, view.names.look_up(&top, false)).await;
         let kind = kind.ok().and_then(Result::ok).unwrap_or(Kind::Folder(None));
         let dated = state.date(top, kind, &view);
-        state.inodes.lock().refer(INodeNo::ROOT, &dated, true);
+        state.inodes.lock().refer(INodeNo::ROOT, &dated, Default::default(), true);
         let mut detacher = session.unmount_callable();
         // An open file keeps it running after `unmount`, when the folder may be another's.
         let detach = move || {

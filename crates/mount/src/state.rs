@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::cached_names::{CachedNames, ttl};
 use crate::history::{self, History};
-use crate::inodes::{Inodes, Seen};
+use crate::inodes::{Inodes, Seen, Spelling};
 use crate::mixing::Delivered;
 use crate::outages::Outages;
 use crate::pinned::PinnedReaders;
@@ -84,6 +84,7 @@ impl State {
         let path = format!("{}/{name}", folder.as_str()).parse().map_err(|r| self.refuse(r))?;
         let (mut view, known) = (self.views.of(thread), self.inodes.lock().seen_at(&path));
         let is_repeat = known.is_some();
+        let spelling = self.inodes.lock().spelling(parent, name, &path);
         let kind = match &known {
             Some(seen) if seen.number == view.stamp.number => Ok(seen.kind.clone()),
             known => {
@@ -95,7 +96,7 @@ impl State {
         if let Some(folder) = known.filter(|it| it.kind.is_folder())
             && let Some(refusal) = kind.as_ref().err().filter(|it| hides_a_name(it))
         {
-            return Ok(self.as_last_seen(&folder, refusal));
+            return Ok(self.as_last_seen(&folder, spelling, refusal));
         }
         match kind.as_ref().err() {
             Some(refusal) if hides_a_name(refusal) => {
@@ -121,8 +122,8 @@ impl State {
         let attributes_ttl = self.attributes_ttl(&seen.path, &view, &self.views.newest());
         let attributes = {
             let mut inodes = self.inodes.lock();
-            let attributes = inodes.attributes(&seen);
-            inodes.refer(attributes.ino, &seen, may_keep);
+            let attributes = inodes.attributes(&seen, spelling);
+            inodes.refer(attributes.ino, &seen, spelling, may_keep);
             attributes
         };
         if is_private {
@@ -136,12 +137,17 @@ impl State {
 
     /// Answers for a `folder` that cannot be looked at. At an error, older kernels would take it from
     /// the programs that work in it, and detach what is mounted below it.
-    fn as_last_seen(&self, folder: &Seen, refusal: &Refusal) -> (Answer, Duration) {
+    fn as_last_seen(
+        &self,
+        folder: &Seen,
+        spelling: Spelling,
+        refusal: &Refusal,
+    ) -> (Answer, Duration) {
         self.refuse_call(refusal.clone(), false);
         self.outages.on_passed(&folder.path, refusal);
         let mut inodes = self.inodes.lock();
-        let attributes = inodes.attributes(folder);
-        inodes.refer(attributes.ino, folder, false);
+        let attributes = inodes.attributes(folder, spelling);
+        inodes.refer(attributes.ino, folder, spelling, false);
         ((attributes, Duration::ZERO), Duration::ZERO)
     }
 
