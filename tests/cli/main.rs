@@ -3,6 +3,7 @@
 mod common;
 
 mod awkward_inputs;
+mod bounded_growth;
 mod busy_mirrors;
 mod capabilities;
 mod confirmed_work;

@@ -124,8 +124,15 @@ fn stem(path: &SharePath) -> String {
 
 /// Deletes all but the latest entries of `folder`, which has one for each capability.
 pub(crate) fn prune(folder: &Path) -> io::Result<()> {
+    prune_among(folder, "")
+}
+
+/// The same, for just the entries that have `mark` in their names.
+pub(crate) fn prune_among(folder: &Path, mark: &str) -> io::Result<()> {
+    let is_marked = |it: &fs::DirEntry| it.file_name().to_string_lossy().contains(mark);
     let dated = |entry: fs::DirEntry| Some((entry.metadata().ok()?.modified().ok()?, entry.path()));
-    let mut all: Vec<_> = fs::read_dir(folder)?.flatten().filter_map(dated).collect();
+    let mut all: Vec<_> =
+        fs::read_dir(folder)?.flatten().filter(is_marked).filter_map(dated).collect();
     all.sort();
     for (_, path) in all.iter().rev().skip(MAX_CAPABILITIES) {
         fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)).ok();

@@ -22,14 +22,17 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::cache::{Lru, lru, trim};
-use crate::disk_cache::ERRANDS;
+use crate::disk_cache::{ERRANDS, prune_among};
 
 const FOLDER: &str = "newest";
+/// In the name of a capability's file. Only the latest of those are kept, and every share's.
+const OF_CAPABILITY: &str = "-capability-";
 /// The root, the time of publishing, and a checksum of both and the number.
 const SLOT_BYTES: u64 = 64;
 const CHECKED_BYTES: usize = 40;
 
-/// Capabilities whose newest version a client has in memory. Its cache folder has that of all.
+/// Capabilities whose newest version a client has in memory. Its cache folder has that of the
+/// device's latest.
 const MAX_REMEMBERED: usize = 16_384;
 
 /// The newest version that each capability has opened. One that has yet to hear of its revocation
@@ -63,11 +66,19 @@ impl Opened {
             trim(&mut all, MAX_REMEMBERED);
         }
         let Some(path) = self.path(group, cap) else { return Ok(()) };
-        ERRANDS.replace(path.clone(), move || write(&open(&path)?, named))
+        ERRANDS.replace(path.clone(), move || {
+            let file = open(&path)?;
+            let is_new = file.metadata()?.len() == 0;
+            write(&file, named)?;
+            if is_new {
+                prune_among(&path.with_file_name(""), OF_CAPABILITY)?;
+            }
+            Ok(())
+        })
     }
 
     fn path(&self, group: GroupId, cap: CapId) -> Option<PathBuf> {
-        Some(self.cache_dir.as_ref()?.join(format!("{FOLDER}/{group}-capability-{cap}")))
+        Some(self.cache_dir.as_ref()?.join(format!("{FOLDER}/{group}{OF_CAPABILITY}{cap}")))
     }
 }
 
@@ -152,6 +163,25 @@ fn slot(named: Named) -> [u8; SLOT_BYTES as usize] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_latest_capabilities_keep_a_file_and_every_share_does() {
+        let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 16]));
+        let named = |number| Named { share: 7, number, root: Hash([3; 32]), published_unix_ms: 0 };
+        // A busy machine may make an errand late, and it then runs all the same.
+        NewestUsed::open(folder.path(), group, 7).record(named(2)).ok();
+        let opened = Opened::new(Some(folder.path().into()));
+        for job in 0..300_u64 {
+            opened.record(group, CapId(job.to_le_bytes()), named(2)).ok();
+        }
+        ERRANDS.finish(std::time::Duration::from_secs(120));
+        let file = |name: String| File::open(folder.path().join(FOLDER).join(name)).unwrap();
+        assert_eq!(folder.path().join(FOLDER).read_dir().unwrap().count(), 256 + 1);
+        let last = CapId(299_u64.to_le_bytes());
+        for name in [format!("{group}-7"), format!("{group}{OF_CAPABILITY}{last}")] {
+            assert_eq!(read_after(&file(name), named(1)), Some(named(2)));
+        }
+    }
 
     #[test]
     fn it_never_goes_back_and_a_damaged_slot_is_ignored() {

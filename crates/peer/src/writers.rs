@@ -1,15 +1,17 @@
 //! Hands a writer's connection to whatever receives deliveries, with the units of its capability.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use countdown_budget::{Leaf, Taken, Unit};
+use countdown_host::heap;
 use countdown_model::read::FromPeer;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{self, Rights};
 use countdown_model::{CapId, DeviceId, Refusal, delivery};
 use countdown_wire::{Connection, async_trait};
 use futures::future::BoxFuture;
+use tokio::runtime::Handle;
 
 /// Talks to one writer until it hangs up. It sends the answer to the writer's first frame.
 pub type Receive = Box<dyn Fn(Connection, Writer) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -23,11 +25,16 @@ pub(crate) trait Units: Send + Sync {
     fn release(&self, leaf: Leaf);
 }
 
+/// A delivery of so many files leaves megabytes in the heaps of whichever threads it ran on.
+const MANY_OPERATIONS: u64 = 1_000;
+
 /// The proven holder of a write capability. Its spare units go back when this is dropped.
 pub struct Writer {
     pub cap: CapId,
     pub terms: Terms,
     pub rights: Rights,
+    /// How many permits it has had.
+    operations: AtomicU64,
     units: Arc<dyn Units>,
 }
 
@@ -43,6 +50,7 @@ impl Writer {
     /// Waits for a unit, as a read does.
     pub async fn permit(&self) -> Result<Permit, Refusal> {
         let unit = self.units.take(self.leaf()).await?;
+        self.operations.fetch_add(1, Relaxed);
         Ok(Permit { unit: Some(unit), units: self.units.clone() })
     }
 
@@ -51,7 +59,7 @@ impl Writer {
         let terms = unit.terms().clone();
         units.put_back(unit);
         let rights = Rights::of(terms.root).ok_or_else(writing::only_reads)?;
-        Ok(Self { cap: leaf.cap, terms, rights, units })
+        Ok(Self { cap: leaf.cap, terms, rights, operations: 0.into(), units })
     }
 
     fn leaf(&self) -> Leaf {
@@ -127,6 +135,11 @@ pub(crate) async fn serve(
 impl Drop for Writer {
     fn drop(&mut self) {
         self.units.release(self.leaf());
+        if *self.operations.get_mut() >= MANY_OPERATIONS
+            && let Ok(runtime) = Handle::try_current()
+        {
+            runtime.spawn_blocking(heap::give_back_freed_memory);
+        }
     }
 }
 

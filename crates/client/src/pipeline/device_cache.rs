@@ -9,7 +9,7 @@
 //! | Is torn, rotten or of other bytes | A checksum or a tag shows that before the unit is spent |
 //! | Is full, slow or hung | Blocks come from the peer |
 //! | Is deleted | It is made again |
-//! | Loses a block that was paid for | Its readers still have it open |
+//! | Loses a block that was paid for | Its readers still have it open, or in memory |
 //! | Was forged, checksum and all | The hash shows that. The block is paid for again, and the process leaves the cache |
 //!
 //! See `journal/one-cache-for-a-device.md`.
@@ -18,7 +18,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 
-use super::purge::{BLOCKS, ReaderNumber, TALLY, blocks_in};
+use super::purge::{BLOCKS, ReaderNumber, TALLY, blocks_in, count_readers};
 use super::sealed::{CLOSING, Key, Sealed};
 use super::spill::SPARE_BYTES;
 use crate::BLOCK_BYTES;
@@ -45,6 +45,8 @@ use crate::timing::CACHE_WAIT;
 pub(super) const MIN_SHARED_BYTES: u64 = 32 << 10;
 /// Files count in multiples of this, which bounds their number.
 const WEIGHT_BYTES: u64 = 128 << 10;
+/// The blocks that all readers keep open may take one in this many of the disk's free bytes.
+const OPEN_SHARE: u64 = 8;
 
 static DISK: Patience = Patience::new(CACHE_WAIT);
 
@@ -61,6 +63,8 @@ pub(super) struct DeviceCache {
     folder: Mutex<Option<Arc<Folder>>>,
     reader: ReaderNumber,
     most_bytes: u64,
+    /// An open block takes disk after a sweep too. So the device's readers divide the room for those.
+    most_open_bytes: AtomicU64,
     /// A block that the disk has no time for is not kept.
     writers: Arc<Semaphore>,
     uses: Arc<Notify>,
@@ -105,6 +109,7 @@ impl DeviceCache {
             folder: Mutex::default(),
             reader: ReaderNumber::random(),
             most_bytes,
+            most_open_bytes: AtomicU64::new(0),
             writers: Arc::new(Semaphore::new(writers)),
             uses,
             has_lied: AtomicBool::new(false),
@@ -141,7 +146,7 @@ impl DeviceCache {
             return None;
         };
         let (file, cache) = (Arc::new(file), self.clone());
-        keep_open(&on_disk, file.clone(), tree, key);
+        self.keep_open(&on_disk, file.clone(), tree, key);
         // Only now, so that a reader who is refused keeps no block from being purged.
         tokio::spawn(DISK.run(move || cache.claim(&file)));
         Some((bytes.into(), on_disk))
@@ -163,7 +168,7 @@ impl DeviceCache {
             let folder = cache.folder()?;
             let written = cache.write(&folder, place, tags, key, &bytes);
             drop((turn, writer, bytes));
-            written.map(|file| keep_open(&on_disk, file.into(), tree, key)).ok();
+            written.map(|file| cache.keep_open(&on_disk, file.into(), tree, key)).ok();
             cache.count(&folder, length)
         }));
         Some(result)
@@ -195,6 +200,13 @@ impl DeviceCache {
         Ok(self.folder.lock().insert(Arc::new(folder)).clone())
     }
 
+    /// A block that is not kept open stays in its reader's memory.
+    fn keep_open(&self, on_disk: &OnDisk, file: Arc<KeptFile>, tree: PieceTree, key: Key) {
+        if let Some(sealed) = Sealed::shared(file, tree, key, self.most_open_bytes.load(Relaxed)) {
+            on_disk.get_or_init(|| Arc::new(sealed));
+        }
+    }
+
     fn claim(&self, block: &File) -> io::Result<()> {
         self.uses.notify_one();
         self.reader.claim(block)
@@ -203,6 +215,10 @@ impl DeviceCache {
     /// `None` while another process has the turn.
     fn look(self: Arc<Self>, place: Place, entry: Option<FileEntry>) -> io::Result<Option<Found>> {
         let folder = self.folder();
+        if let Ok(folder) = &folder {
+            let room = free_bytes(&folder.tally).saturating_sub(SPARE_BYTES) / OPEN_SHARE;
+            self.most_open_bytes.store(room / count_readers(&self.cache_dir).max(1), Relaxed);
+        }
         if let Some(unpaid) = self.read(place, entry) {
             return Ok(Some(Found::Block(unpaid)));
         }
@@ -307,12 +323,6 @@ impl Folder {
             l_pid: 0,
         };
         fcntl(&*self.tally, FcntlArg::F_OFD_SETLK(&lock)).map(drop)
-    }
-}
-
-fn keep_open(on_disk: &OnDisk, file: Arc<KeptFile>, tree: PieceTree, key: Key) {
-    if let Some(sealed) = Sealed::shared(file, tree, key) {
-        on_disk.get_or_init(|| Arc::new(sealed));
     }
 }
 

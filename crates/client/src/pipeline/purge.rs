@@ -93,6 +93,11 @@ pub fn purge_unused_blocks(cache_dir: &Path) -> bool {
     is_any_left
 }
 
+/// How many readers use the cache, or have lately.
+pub(super) fn count_readers(cache_dir: &Path) -> u64 {
+    entries(&cache_dir.join(READERS)).count() as u64
+}
+
 /// With what killed writers have left.
 pub(super) fn blocks_in(cache_dir: &Path) -> impl Iterator<Item = DirEntry> + use<> {
     entries(&cache_dir.join(BLOCKS)).filter(|it| it.file_name() != TALLY)

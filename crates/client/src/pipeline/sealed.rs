@@ -23,7 +23,9 @@ const DESCRIPTOR_SHARE: u64 = 8;
 
 /// Closing a file that was deleted waits for the disk.
 pub(super) static CLOSING: Errands = Errands::new();
+/// The files of the device's cache that this process holds, and their bytes.
 static OPEN: AtomicU64 = AtomicU64::new(0);
+static OPEN_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Its file is open, so it outlasts its name in the device's cache, and ends with the process.
 pub(super) struct Sealed {
@@ -95,10 +97,14 @@ impl Shelf {
 }
 
 impl Sealed {
-    /// `tree` is that of the whole block, as verified. `None` if too many such files are open.
-    pub fn shared(file: Arc<KeptFile>, tree: PieceTree, key: Key) -> Option<Self> {
+    /// `tree` is that of the whole block, as verified. `None` if too many such files are open, or if
+    /// they would have more than `most_bytes`.
+    pub fn shared(file: Arc<KeptFile>, tree: PieceTree, key: Key, most_bytes: u64) -> Option<Self> {
         let has_descriptor = OPEN.fetch_add(1, Relaxed) < descriptors() / DESCRIPTOR_SHARE;
-        Some(Self { copy: Where::Shared(file), tree, key }).filter(|_| has_descriptor)
+        let bytes = tree.extent().1 as u64;
+        let has_room = OPEN_BYTES.fetch_add(bytes, Relaxed) + bytes <= most_bytes;
+        let sealed = Self { copy: Where::Shared(file), tree, key };
+        (has_descriptor && has_room).then_some(sealed)
     }
 
     pub fn length(&self) -> usize {
@@ -125,7 +131,10 @@ impl Sealed {
 impl Drop for Sealed {
     fn drop(&mut self) {
         match &self.copy {
-            Where::Shared(_) => _ = OPEN.fetch_sub(1, Relaxed),
+            Where::Shared(_) => {
+                OPEN.fetch_sub(1, Relaxed);
+                OPEN_BYTES.fetch_sub(self.length() as u64, Relaxed);
+            }
             Where::Own(shelf, start) => shelf.vacant.lock().push(*start),
         }
     }

@@ -222,8 +222,9 @@ mod tests {
         key.write(&bytes, &file, 0).unwrap();
         file.read_exact_at(&mut byte, 20_000).unwrap();
         file.write_all_at(&[!byte[0]], 20_000).unwrap();
-        let sealed =
-            Arc::new(Sealed::shared(KeptFile::new(file, &CLOSING).into(), tree, key).unwrap());
+        let sealed = Arc::new(
+            Sealed::shared(KeptFile::new(file, &CLOSING).into(), tree, key, u64::MAX).unwrap(),
+        );
         let rotten = spill.admit(4, (BLOCK_BYTES, bytes), Some(sealed), |_| false).unwrap();
         assert!(rotten.clone().read(0..9, Need::Required).await.is_some());
         assert!(rotten.read(19_000..19_009, Need::Required).await.is_none());
