@@ -102,6 +102,11 @@ function close() {
   shown = null;
 }
 
+// A revocation is final. The browser may still hold a whole movie, so the page itself must refuse it.
+function hasEnded() {
+  return main.classList.contains("ended");
+}
+
 // Shows the link's present state, and that of its downloads. Asking is free.
 async function checkLink(options = "") {
   const [question, numbers] = [++asked, [...downloads.keys()]];
@@ -116,7 +121,8 @@ async function checkLink(options = "") {
     // The portal is out of reach.
   }
   clearInterval(watch);
-  if (question < answered) return status;
+  if (hasEnded()) return { refusal };
+  if (question < answered && !isDenied) return status;
   answered = question;
   left.textContent = status.left ?? left.textContent;
   left.hidden = isDenied;
@@ -135,7 +141,7 @@ async function checkLink(options = "") {
 // It is told only to a viewer that waits for something. The next answer ends it.
 function noteSilence() {
   const isWaiting = isStarved() || main.querySelector("[aria-busy]:not([hidden])");
-  if (!isWaiting || downloads.size > MAX_DOWNLOADS_BESIDE_A_QUESTION) return;
+  if (hasEnded() || !isWaiting || downloads.size > MAX_DOWNLOADS_BESIDE_A_QUESTION) return;
   refusal = INTERRUPTED;
   showNotice();
 }
@@ -378,6 +384,7 @@ main.addEventListener("click", async (event) => {
     anchor = await newest(anchor);
     row.removeAttribute("aria-busy");
   }
+  if (hasEnded()) return;
   if (clicked.dataset.element) show(anchor, !wantsSound);
   else save(anchor);
 });
@@ -394,7 +401,7 @@ addEventListener("keydown", (event) => event.key === "Escape" && close());
 let isPolling = false;
 async function poll() {
   const isIdle = document.hidden && stage.hidden && !downloads.size;
-  if (isPolling || isIdle || main.classList.contains("ended")) return;
+  if (isPolling || isIdle || hasEnded()) return;
   isPolling = true;
   const status = await checkLink(main.dataset.version ? "&version" : "");
   isPolling = false;

@@ -15,12 +15,9 @@ const OFFLINE = { title: "The connection is lost", advice: "It goes on by itself
 
 /** Only the hash of the link is in a key, so the browser's storage holds no link. */
 const prefix = `upload-${await digest(new URL(home, location).pathname)}-`;
+/** The secrets of unfinished uploads, as in the browser's storage. */
+const begun = new Map();
 let isBusy = false;
-
-async function digest(text) {
-  const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
-  return btoa(String.fromCharCode(...new Uint8Array(hash)));
-}
 
 /** A browser may forbid storage. An upload then resumes only while its page is open. */
 function stored(work) {
@@ -73,14 +70,17 @@ async function stay(upload, signal) {
     return reply?.ok && (await reply.text().then(() => false, () => true));
   };
   for (let tries = 1; !signal.aborted; tries++) {
-    const turn = navigator.locks.request(`stay-${tries % STAYING_TABS}`, { ifAvailable: true }, hold);
+    // Plain HTTP has no locks.
+    const turn = navigator.locks?.request(`stay-${tries % STAYING_TABS}`, { ifAvailable: true }, hold) ?? hold(true);
     if (!(await turn.catch(() => false)) && tries % STAYING_TABS == 0) await pause();
   }
 }
 
+const listOf = (items) => JSON.stringify(items.map(({ path, file }) => [path, file?.size ?? null]));
+
 /** Gives the upload's secret. Nothing is left out without a click. */
 async function begin(items) {
-  const list = JSON.stringify(items.map(({ path, file }) => [path, file?.size ?? null]));
+  const list = listOf(items);
   if (new Blob([list]).size > Number(listBytes)) {
     throw { title: "These are too many files for one upload", advice: "Send them in several parts." };
   }
@@ -95,67 +95,150 @@ async function begin(items) {
   throw { title, advice, next: others.length > 0 && ["Send the others", () => send(others)] };
 }
 
-function piecesOf(items) {
-  return items.flatMap(({ path, file }) => {
-    const length = Math.ceil((file?.size ?? 0) / PIECE_BYTES);
-    return Array.from({ length }, (_, at) => {
-      return { path, bytes: file.slice(at * PIECE_BYTES, (at + 1) * PIECE_BYTES) };
-    });
-  });
-}
-
-async function sendPieces(upload, pieces, missing) {
-  const bytesOf = (some) => some.reduce((sum, it) => sum + it.bytes.size, 0);
-  const all = bytesOf(pieces);
-  let sent = all - bytesOf(missing.map((number) => pieces[number]));
-  const show = () => {
-    say("Sending…", "Keep this page open.");
-    Object.assign($("progress"), { max: all || 1, value: sent });
-    $("#figures").textContent = `${size(sent)} of ${size(all)}`;
-  };
-  show();
-  const waiting = missing.toReversed();
-  const sendSome = async () => {
-    for (let number; (number = waiting.pop()) !== undefined; ) {
-      const { path, bytes } = pieces[number];
-      // The browser refuses to read a file that has changed since it was chosen.
-      const body = await bytes.arrayBuffer().catch(() => {
-        throw { title: "A file has changed, or cannot be read", advice: `${path}. Choose the files again.` };
-      });
-      await ask("PUT", `?upload=${upload}&piece=${number}`, body);
-      sent += bytes.size;
-      show();
-    }
+/** Does `work` for a few at a time. After a failure it begins no more, and throws that once all have ended. */
+async function forEach(all, work) {
+  const waiting = all.toReversed();
+  const doSome = async () => {
+    while (waiting.length > 0) await work(waiting.pop());
   };
   const stop = (failure) => ((waiting.length = 0), failure);
-  const failures = await Promise.all(Array.from({ length: AT_ONCE }, () => sendSome().catch(stop)));
+  const failures = await Promise.all(Array.from({ length: AT_ONCE }, () => doSome().catch(stop)));
   for (const failure of failures) if (failure) throw failure;
 }
 
-/** Goes on with an earlier upload only if every name, size and time is the same. */
-async function deliver(items, job, signal) {
-  const facts = items.map(({ path, file }) => [path, file?.size, file?.lastModified]);
-  const key = prefix + (await digest(JSON.stringify(facts)));
-  job.upload ??= stored((it) => it.getItem(key));
+/** Shows how far a step is through the `items`. It gives the function that adds bytes to that. */
+function progress(title, items, done = 0) {
+  const all = items.reduce((sum, it) => sum + (it.file?.size ?? 0), 0);
+  const add = (bytes) => {
+    done += bytes;
+    say(title, "Keep this page open.");
+    Object.assign($("progress"), { max: all || 1, value: done });
+    $("#figures").textContent = `${size(done)} of ${size(all)}`;
+  };
+  add(0);
+  return add;
+}
+
+function changed(path) {
+  throw { title: "A file has changed, or cannot be read", advice: `${path}. Choose the files again.` };
+}
+
+/** A file's bytes as they are now. Only its stream shows that it has grown: slices end at its old size. */
+async function* chunksOf(file) {
+  // Safari may read a whole stream into memory.
+  if (file.size > PIECE_BYTES && navigator.vendor.startsWith("Apple")) {
+    for (const it of slicesOf(file)) yield new Uint8Array(await it.arrayBuffer());
+    return;
+  }
+  const reader = file.stream().getReader();
+  try {
+    for (let read; !(read = await reader.read()).done; ) yield read.value;
+  } finally {
+    await reader.cancel();
+  }
+}
+
+function slicesOf(file) {
+  const length = Math.ceil(file.size / PIECE_BYTES);
+  return Array.from({ length }, (_, at) => file.slice(at * PIECE_BYTES, (at + 1) * PIECE_BYTES));
+}
+
+/** Reads a whole file, and gives the hash of each piece. It fails if the size is not what it was. */
+async function hashesOf(file, onRead) {
+  const [hashes, piece] = [[], new Uint8Array(Math.min(PIECE_BYTES, file.size))];
+  let length = 0;
+  for await (let chunk of chunksOf(file)) {
+    if (length + chunk.length > file.size) throw new RangeError("it has grown");
+    while (chunk.length > 0) {
+      const filled = length % PIECE_BYTES;
+      const part = chunk.subarray(0, PIECE_BYTES - filled);
+      piece.set(part, filled);
+      chunk = chunk.subarray(part.length);
+      length += part.length;
+      if (length % PIECE_BYTES > 0 && length < file.size) continue;
+      hashes.push(await digest(piece.subarray(0, filled + part.length)));
+      onRead(filled + part.length);
+    }
+  }
+  if (length < file.size) throw new RangeError("it has shrunk");
+  return hashes;
+}
+
+/** Gives each file its `hashes`, or requires that it still has them. */
+async function survey(title, items) {
+  const onRead = progress(title, items);
+  await forEach(items, async (item) => {
+    const hashes = await hashesOf(item.file, onRead).catch(() => changed(item.path));
+    if (`${(item.hashes ??= hashes)}` != `${hashes}`) changed(item.path);
+  });
+}
+
+const fileOf = (entry) => new Promise((...ends) => entry.file(...ends));
+
+/** Chromium refuses any read of a file whose time has changed. A dropped file's stream ends at its old size. */
+async function requireUntouched({ path, file, entry }) {
+  const now = entry ? await fileOf(entry).catch(() => changed(path)) : file;
+  if (now.size != file.size) changed(path);
+  const chunks = chunksOf(file);
+  await chunks.next().then(() => chunks.return()).catch(() => changed(path));
+}
+
+async function sendPieces(upload, files, missing) {
+  const pieces = files.flatMap(({ path, file, hashes }) => {
+    return slicesOf(file).map((slice, at) => ({ path, slice, hash: hashes[at] }));
+  });
+  const wanted = new Set(missing);
+  const sent = pieces.reduce((sum, it, number) => sum + (wanted.has(number) ? 0 : it.slice.size), 0);
+  const onSent = progress("Sending…", files, sent);
+  await forEach(missing, async (number) => {
+    const { path, slice, hash } = pieces[number];
+    const body = new Uint8Array(await slice.arrayBuffer().catch(() => changed(path)));
+    if ((await digest(body)) != hash) changed(path);
+    await ask("PUT", `?upload=${upload}&piece=${number}`, body);
+    onSent(slice.size);
+  });
+}
+
+function hasUnfinished(start) {
+  return [...begun.keys(), ...(stored(Object.keys) ?? [])].some((key) => key.startsWith(start));
+}
+
+/**
+ * An upload's key is the hash of all its bytes, and no piece with other bytes is sent. So whichever tab
+ * finds an upload by that key may skip the pieces that it has. See `journal/what-an-upload-proves.md`.
+ */
+async function deliver(items, signal) {
+  const files = items.filter((it) => it.file);
+  const start = prefix + (await digest(listOf(items)));
+  // A refusal should not wait until all is read.
+  let upload = hasUnfinished(start) ? null : await begin(items);
+  await survey("Reading the files…", files);
+  const key = start + (await digest(files.flatMap((it) => it.hashes).join()));
+  upload ??= stored((it) => it.getItem(key)) ?? begun.get(key);
   const lost = (refusal) => (refusal.status == 404 ? null : Promise.reject(refusal));
-  let state = job.upload && (await ask("GET", `?upload=${job.upload}`).catch(lost));
+  let state = upload && (await ask("GET", `?upload=${upload}`).catch(lost));
   if (!state) {
-    job.upload = await begin(items);
-    stored((it) => it.setItem(key, job.upload));
-    state = await ask("GET", `?upload=${job.upload}`);
+    upload = await begin(items);
+    state = await ask("GET", `?upload=${upload}`);
   }
-  stay(job.upload, signal);
+  begun.set(key, upload);
+  stored((it) => it.setItem(key, upload));
+  stay(upload, signal);
   while (!state.delivered) {
-    await sendPieces(job.upload, piecesOf(items), state.missing);
+    await sendPieces(upload, files, state.missing);
+    await survey("Checking that nothing has changed…", files);
+    // The survey may have taken minutes.
+    await forEach(files, requireUntouched);
     say("Handing them over…", "Keep this page open.");
-    state = await ask("POST", `?upload=${job.upload}`);
+    state = await ask("POST", `?upload=${upload}`);
   }
+  begun.delete(key);
   stored((it) => it.removeItem(key));
   return state.delivered;
 }
 
 /** `chosen` may be a promise. An item has a `path`, and a `file` unless it is an empty folder. */
-async function send(chosen, job = {}) {
+async function send(chosen) {
   if (isBusy) return;
   isBusy = $("#drop").hidden = $("#go-on").hidden = true;
   $("progress").hidden = false;
@@ -166,7 +249,7 @@ async function send(chosen, job = {}) {
   const ended = new AbortController();
   try {
     items = (await chosen).sort((one, other) => (one.path < other.path ? -1 : 1));
-    const folder = await deliver(items, job, ended.signal);
+    const folder = await deliver(items, ended.signal);
     const files = counted(items.filter((it) => it.file).length, "file");
     const hasFolders = items.some((it) => !it.file || it.path.includes("/"));
     const doubt = hasFolders ? ` ${UNSEEN}` : "";
@@ -174,7 +257,7 @@ async function send(chosen, job = {}) {
     $("#unfinished").hidden = true;
   } catch (failure) {
     say(failure.title ?? "The files cannot be read", failure.advice ?? failure.message);
-    const [words, next] = failure.next || (failure.status && ["Try again", () => send(items, job)]) || [];
+    const [words, next] = failure.next || (failure.status && ["Try again", () => send(items)]) || [];
     Object.assign($("#go-on"), { hidden: !next, textContent: words, onclick: next });
   }
   ended.abort();
@@ -184,7 +267,7 @@ async function send(chosen, job = {}) {
 
 async function itemsIn(entry) {
   const path = entry.fullPath.slice(1);
-  if (entry.isFile) return [{ path, file: await new Promise((...ends) => entry.file(...ends)) }];
+  if (entry.isFile) return [{ path, entry, file: await fileOf(entry) }];
   // Each call gives only some of a folder's entries.
   const reader = entry.createReader();
   const some = () => new Promise((...ends) => reader.readEntries(...ends));
@@ -215,5 +298,5 @@ addEventListener("drop", (event) => {
   if (files.length > 0) send(Promise.all(files.map(itemsOf)).then((all) => all.flat()));
 });
 addEventListener("beforeunload", (event) => isBusy && event.preventDefault());
-$("#unfinished").hidden = !stored((it) => Object.keys(it).some((key) => key.startsWith(prefix)));
+$("#unfinished").hidden = !hasUnfinished(prefix);
 $("main").classList.add("ready");

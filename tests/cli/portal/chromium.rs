@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 
 use crate::common::{Process, Ran, Sandbox, eventually};
 
-/// One window. It downloads to `downloads`, and can reach only loopback.
+/// One window. It downloads to `downloads`, and can reach only loopback. `plain.test` is a name for
+/// that in which it sees no secure origin.
 pub struct Chromium<'a> {
     sandbox: &'a Sandbox,
     session: String,
@@ -27,7 +28,7 @@ impl<'a> Chromium<'a> {
             // By default it depends on the free disk.
             "--disk-cache-size=320000000",
             "--no-proxy-server",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+            "--host-resolver-rules=MAP plain.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.*",
             &format!("--user-data-dir={}", sandbox.path("profile").display()),
         ];
         let prefs = json!({"download.default_directory": sandbox.path("downloads")});

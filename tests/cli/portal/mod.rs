@@ -1,6 +1,7 @@
 //! The portal and its links, read by real curl, wget and Chromium.
 
 mod browser;
+mod chosen_bytes;
 mod chromium;
 mod deliveries;
 mod endings;

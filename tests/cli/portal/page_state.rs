@@ -126,6 +126,33 @@ fn a_revocation_reaches_a_hidden_tab_and_the_pages_in_the_back_forward_cache() {
 }
 
 #[test]
+fn a_revoked_link_plays_nothing_from_the_browsers_memory() {
+    let cluster = made_by(&format!("{SOUND}=20 a.wav; {PICTURE} b.png"));
+    let mut portal = Portal::start(&cluster);
+    let browser = Chromium::start(&cluster);
+    for option in ["", " --follow"] {
+        let link = portal.link(&format!("--reads 1000{option}"));
+        browser.open(&link.url);
+        browser.click(".open.img");
+        browser.wait_until("$('img')?.naturalWidth == 64");
+        browser.click(".open.audio");
+        browser.wait_until("$('audio')?.currentTime > 0.2");
+        link.run("revoke --wait");
+        browser.wait_for_text("This link was revoked");
+        // Nor does a portal that gives no answer bring the link back.
+        portal.process.end(Signal::KILL);
+        browser.eval("dispatchEvent(new PageTransitionEvent('pageshow', {persisted: true}))");
+        for row in [".open.audio", ".open.img", ".save"] {
+            browser.click(row);
+            browser.wait_until("!$('li[aria-busy]')");
+            let state = browser.eval("[$$('audio, img').length, $('#notice strong').innerText]");
+            assert_eq!(state, json!([0, "This link was revoked"]), "{row}{option}");
+        }
+        portal = Portal::at(&cluster, portal.address.clone(), "");
+    }
+}
+
+#[test]
 fn a_movie_whose_picture_cannot_be_shown_plays_its_sound_only_when_asked_again() {
     let sources = "-f lavfi -i testsrc=s=64x48:d=9 -f lavfi -i sine=d=9";
     let cluster = made_by(&format!("ffmpeg -v error {sources} -c:v prores -c:a pcm_s16le a.mov"));

@@ -14,9 +14,9 @@ use super::chromium::Chromium;
 use super::{Link, Portal, text};
 use crate::common::{Cluster, MIB, assert_same_folders, eventually, noise, write};
 
-const INBOX: &str = "--path inbox/acme --label Acme --writes";
+pub(super) const INBOX: &str = "--path inbox/acme --label Acme --writes";
 
-fn receiving() -> Cluster {
+pub(super) fn receiving() -> Cluster {
     let cluster = Cluster::new();
     write(cluster.path("reel/.countdownignore"), "*.tmp\ncache/\n");
     cluster.share(&[("plate", 10)]);
@@ -25,7 +25,7 @@ fn receiving() -> Cluster {
 }
 
 /// The folders in the inbox, on the receiver's disk.
-fn arrived(cluster: &Cluster) -> Vec<PathBuf> {
+pub(super) fn arrived(cluster: &Cluster) -> Vec<PathBuf> {
     let all = cluster.path("reel/inbox/acme").read_dir().into_iter().flatten();
     all.map(|it| it.unwrap().path()).filter(|it| it.is_dir()).collect()
 }
@@ -63,7 +63,7 @@ impl Link<'_> {
     }
 }
 
-fn open<'a>(cluster: &'a Cluster, link: &Link) -> Chromium<'a> {
+pub(super) fn open<'a>(cluster: &'a Cluster, link: &Link) -> Chromium<'a> {
     let browser = Chromium::start(cluster);
     browser.open(&link.url);
     browser.wait_until("$('main.ready') != null");
@@ -340,9 +340,12 @@ fn five_gigabytes_and_five_thousand_files_arrive_through_a_killed_portal() {
             println!("{files} files: {what} after {:.1?}", began.elapsed());
         };
         browser.choose("#folder", &cluster.path("sent/reel"));
+        let is_sending = "$('#title').textContent == 'Sending…'";
+        until("read", is_sending);
         until("half sent", "$('progress').position > 0.5");
         portal.restart(Signal::KILL);
-        until("all sent", "$('progress').position == 1");
+        until("all sent", "/^(Checking|Handing|Delivered)/.test($('#title').textContent)");
+        until("checked", "/^(Handing|Delivered)/.test($('#title').textContent)");
         until("delivered", "$('#title').textContent.startsWith('Delivered')");
         assert_same_folders(&cluster.path("sent"), &arrived(&cluster)[0]);
     }
