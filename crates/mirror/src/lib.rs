@@ -67,7 +67,7 @@ pub use other_groups::{describe_other_groups, in_stores, other_groups_folders};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use reverting::{fetch_manifest, held_by_no_peer};
-pub use store::{fetched_folder, is_a_mirrors_own};
+pub use store::{adopted_copies, fetched_folder, is_a_mirrors_own};
 pub use unheld::held_nowhere;
 pub use upkeep::{ask_for_missing_manifests, ask_what_is_held, verify_former_copy};
 pub use wait::{

@@ -136,6 +136,28 @@ impl Names<'_> {
         Ok(mirrored.set_newest(root)?)
     }
 
+    /// Adds those of the earlier versions `roots` that the store lacks. It is put off like [`Self::add`].
+    pub fn add_earlier(
+        &self,
+        (library, name, id): Share,
+        roots: &[Hash],
+        room: &(impl FnOnce(u64) -> Result<(), Refusal> + Clone),
+    ) {
+        let Some(second) = self.library().filter(|_| !self.0.is_anothers()) else { return };
+        // With no newest version, an export would take one of these for that.
+        let Ok(Some(newest)) = second.newest(ID) else { return };
+        let add = |root| -> Result<(), Refusal> {
+            let since = Some((newest.root, &[][..]));
+            let manifest = library.manifest_for(id, root, &Scope::everything(), since)?;
+            room.clone()(manifest.record_bytes())?;
+            Ok(second.mirrored(name, ID, Vec::new())?.record(&manifest)?)
+        };
+        let mut lacking = roots.iter().copied().filter(|it| second.catalog(ID, *it).is_err());
+        if let Err(why) = lacking.try_for_each(add) {
+            tracing::warn!(share = %name, "cannot keep an earlier manifest in its store: {why}");
+        }
+    }
+
     /// Whether [`Self::add`] has begun to make `root` the newest version, after `newest`.
     pub fn is_next(&self, newest: Hash, root: Hash) -> bool {
         fs::read_to_string(self.folder().join(NEXT))

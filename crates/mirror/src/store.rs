@@ -41,6 +41,12 @@ pub fn is_a_mirrors_own(home: &Home, folder: &Path) -> bool {
     top.is_ok_and(|top| folder.starts_with(top)) || folder.ancestors().any(has_stores)
 }
 
+/// The folders that the device has adopted as second copies.
+pub fn adopted_copies(home: &Home) -> Result<Vec<PathBuf>, Refusal> {
+    let Copies { folders, apart, .. } = Store(home).copies()?;
+    Ok(folders.into_iter().filter(|it| apart.contains(&it.0)).map(|it| it.1).collect())
+}
+
 /// The folder with what the device has fetched of `share`, if it is or was a mirror of that.
 pub fn fetched_folder(home: &Home, share: &Name) -> Option<PathBuf> {
     Some(Store(home).share(share)).filter(|folder| folder.exists())

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Existing, Extras, Inventory, KeptCopy};
 use countdown_content::{Places, RECORD_FOLDER};
+use countdown_mirror::adopted_copies;
 use countdown_model::{Outcome, Refusal, Scope, SharePath, escape};
 use countdown_publishing::Record;
 use serde_json::json;
@@ -205,11 +206,17 @@ impl Get {
         let updates = updates && !self.replace && !self.adopt;
         let is_for_editing = updates && base.is_none() && capability.edits().await?;
         let mut copy = copy.recording(base).for_editing(is_for_editing);
-        if (self.delete || self.watch || self.adopt) && !self.replace {
-            let (library, dest) = (context.home.library_dir(), self.dest.clone());
+        let (library, dest) = (context.home.library_dir(), self.dest.clone());
+        let keeps_current = (self.delete || self.watch || self.adopt) && !self.replace;
+        if keeps_current {
+            copy = copy.of_a_publisher(library.is_dir());
+        }
+        // Other owners count on a mirror's copy, so it is not this user's to give up.
+        let overlaps = |it: &PathBuf| way_from(it, &dest).or(way_from(&dest, it)).is_some();
+        if keeps_current || (self.replace && adopted_copies(&context.home)?.iter().any(overlaps)) {
             let share = capability.terms().await?.share;
             let (client, runtime) = (client.clone(), tokio::runtime::Handle::current());
-            copy = copy.of_a_publisher(library.is_dir()).sparing(move || {
+            copy = copy.sparing(move || {
                 served::files_in(&dest, &library, (&client, &runtime), share)
                     .map_err(io::Error::other)
             });

@@ -55,7 +55,8 @@ pub(super) fn complete(
     if let Some(path) = spared.first() {
         out.note(format_args!(
             "{} stayed as before, such as `{}`, which this device serves in another share or a \
-             granted version; to give them up, add --replace",
+             granted version; to give them up, add --replace, or if a mirror has adopted this folder, \
+             delete the tag or revoke the grant",
             counted(spared.len() as u64, "file"),
             escape(path)
         ));

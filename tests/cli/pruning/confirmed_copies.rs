@@ -4,6 +4,7 @@ use std::fs;
 
 use super::replaced_files::{deliver, studio};
 use crate::common::{Cluster, write};
+use crate::true_copies::shell;
 
 #[test]
 fn a_mirror_of_other_paths_is_no_copy_of_a_tagged_take() {
@@ -91,4 +92,45 @@ fn removing_an_owner_that_has_the_only_copy_of_a_file_says_so() {
     second.ok("share job --name reel --path shot");
     let said = second.run("owners reel --remove admin").stderr;
     assert!(said.contains("all of version 2, the newest"), "{said}");
+}
+
+#[test]
+fn a_store_alone_exports_a_tag_from_before_its_appointment_also_after_its_names_were_lost() {
+    let (cluster, _) = studio(2);
+    let admin = cluster.admin();
+    let tagged = admin.json("tag reel final")["version"].as_str().unwrap().to_owned();
+    write(cluster.path("reel/out/frame"), "take 2");
+    admin.ok("share reel --name reel --wait");
+    admin.ok("mirror add reel --to peer-2");
+    shell(&cluster, "mkdir homes/new; ln -s $PWD/homes/peer-2/mirrors homes/new/mirrors");
+    let exported = |options: &str| {
+        let folder = cluster.export("new", &format!("reel{options}"));
+        fs::read_to_string(folder.join("out/frame")).unwrap()
+    };
+    let both = || [exported(""), exported(&format!(" --version {tagged}"))];
+    assert_eq!(both(), ["take 2", "take 1"]);
+    shell(&cluster, "rm -r homes/peer-2/mirrors/reel/.*/manifests");
+    admin.ok("mirror verify reel");
+    assert_eq!(both(), ["take 2", "take 1"]);
+}
+
+#[test]
+fn get_replaces_no_tagged_file_in_a_folder_that_a_mirror_has_adopted() {
+    let cluster = Cluster::with(1, 0);
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    write(cluster.path("reel/frame"), "take 1");
+    admin.ok("share reel --name reel");
+    admin.ok("owners reel --add peer-1");
+    second.ok("get reel work");
+    second.ok("mirror adopt reel work");
+    admin.ok("mirror add reel --to peer-1");
+    admin.ok("tag reel final");
+    write(cluster.path("reel/frame"), "take 2");
+    admin.ok("share reel --name reel --wait");
+    let frame = || fs::read_to_string(cluster.path("work/frame")).unwrap();
+    assert!(second.run("get reel work --replace").stderr.contains("delete the tag"));
+    assert_eq!(frame(), "take 1");
+    admin.ok("tag reel final --delete");
+    second.ok("get reel work --replace");
+    assert_eq!(frame(), "take 2");
 }

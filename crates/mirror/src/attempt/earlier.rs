@@ -6,6 +6,8 @@ use countdown_model::mirror::{Appointment, Claim, Claims, Finding, UNNUMBERED};
 use countdown_model::{Hash, Outcome, Refusal};
 
 use super::Attempt;
+use crate::disk_limit::DiskLimit;
+use crate::names::Names;
 use crate::plan::{self, Failures, Lack, Want};
 use crate::store::Store;
 
@@ -32,6 +34,10 @@ impl Attempt<'_> {
             claims = client.claims(share.clone()).await?;
         }
         let has_found = checks && self.check(&mut claims, reads).await?;
+        if has_newest && may_fetch {
+            let whole = claims.iter().flat_map(|it| &it.versions).filter(|it| !it.is_damaged);
+            self.name_in_store(whole.map(|it| it.version.root).collect()).await?;
+        }
         if reads {
             self.memory.lock().failures = Failures::default();
         }
@@ -139,7 +145,7 @@ impl Attempt<'_> {
             copied = self.bring_verified(version, scope).await;
         }
         let why = match copied {
-            Ok(()) => return Ok(()),
+            Ok(()) => return self.name_in_store(vec![version.root]).await,
             Err(Refusal::NotHere) if stopped == Refusal::NotHere => capability.why_not_here().await,
             Err(Refusal::NotHere) => stopped,
             Err(why) if why.outcome() == Outcome::Replaced && stopped != Refusal::NotHere => {
@@ -150,6 +156,21 @@ impl Attempt<'_> {
         let (share, version) = (&self.share.name, version.root);
         tracing::warn!(%share, %version, "cannot get all of an earlier version: {why}");
         Err(why)
+    }
+
+    /// So that the store alone can export these earlier versions.
+    async fn name_in_store(&self, mut roots: Vec<Hash>) -> Result<(), Refusal> {
+        roots.retain(|it| *it != self.appointment.newest.root);
+        if roots.is_empty() {
+            return Ok(());
+        }
+        let room = DiskLimit::new(&self.share.home, self.appointment).room();
+        self.work(move |it| {
+            let share = (&*it.share.library, &it.share.name, it.share.id);
+            Names(&it.own).add_earlier(share, &roots, &room);
+            Ok(())
+        })
+        .await
     }
 
     async fn report_claims(&self, findings: &[(Hash, Finding)]) -> Result<(), Refusal> {
