@@ -298,11 +298,7 @@ pub(crate) async fn accept_word(
     if !is_alone || node.replica().is_some() || node.roster().is_none_or(|it| it.group != group) {
         return Ok(false);
     }
-    let mut committed = seen;
-    if let Some(members) = node.members() {
-        let learners = members.positions().await;
-        committed = learners.iter().map(|(_, it)| it.applied).fold(seen, Position::max);
-    }
+    let committed = seen.max(applied_by_learners(node, &log).await?);
     let why = if log.last().is_none_or(|last| last.index < committed) {
         "that grantor's folder is old, as this device has seen later entries, or another grantor \
          has; start it with its newest folder, or use `countdown grantor restore`"
@@ -314,6 +310,23 @@ pub(crate) async fn accept_word(
         return Ok(true);
     };
     Err(Refusal::Denied(why.into()))
+}
+
+/// The furthest that any has come. Recovery would wait for a silent one anyway, and then not ask.
+async fn applied_by_learners(node: &Node, log: &Log) -> Result<Position, Refusal> {
+    let latest = log.member_history().map_err(refused)?.memberships.pop();
+    let Some((latest, members)) = latest.zip(node.members()) else { return Ok(0) };
+    let mut applied = 0;
+    for learner in latest.non_write_voter_ids() {
+        let positions = members.positions_of(learner).await.ok_or_else(|| {
+            Refusal::Unavailable(format!(
+                "the grantor {learner} was being added, and does not answer; start it, and run this \
+                 again, or do as `countdown status` says"
+            ))
+        })?;
+        applied = applied.max(positions.applied);
+    }
+    Ok(applied)
 }
 
 fn refused(error: io::Error) -> Refusal {

@@ -34,7 +34,7 @@ async fn a_grantor_that_cannot_write_a_snapshot_works_on_says_so_and_keeps_its_l
     let logs = files(&drive, "log-").len();
     two_more_failures(cluster.grantor(0)).await;
     assert!(files(&drive, "log-").len() <= logs + 1);
-    assert!(cluster.grantor(0).status().trouble.unwrap().contains("cannot store a snapshot"));
+    cluster.trouble(0, "cannot store a snapshot").await;
 
     cluster.kill(0).await;
     cluster.start(0).await;

@@ -127,10 +127,20 @@ async fn the_founders_word_is_refused_if_a_learner_has_applied_more() {
     let has_it = || (cluster.grantor(learner).status().applied >= revoked_at).then_some(());
     eventually("the learner applies the revocation", has_it).await;
 
+    cluster.stop(learner).await;
     start_from(&mut cluster, copy).await;
-    cluster.trouble(0, WAITS).await;
+    cluster.trouble(0, "until it has heard from").await;
     let forgetful = Group::new(cluster.admin.clone(), cluster.roster_of(&[0]));
-    let refusal = add_again(&cluster, &forgetful).await.unwrap_err();
+    let is_unheard = |it: &Refusal| it.to_string().contains("was being added");
+    let mut refusal = add_again(&cluster, &forgetful).await.unwrap_err();
+    assert!(is_unheard(&refusal), "{refusal}");
+
+    cluster.start(learner).await;
+    let has_it = || (cluster.grantor(learner).status().applied >= revoked_at).then_some(());
+    eventually("the learner is back", has_it).await;
+    while is_unheard(&refusal) {
+        refusal = add_again(&cluster, &forgetful).await.unwrap_err();
+    }
     assert!(refusal.to_string().contains("folder is old"), "{refusal}");
     assert_eq!(cluster.grantor(0).status().role, Role::Recovering);
 }
