@@ -31,7 +31,7 @@ The story of previews took three tries. With one command at a time it found noth
 
 A commit on a busy disk again waits for the sync that it has just missed.
 
-The time of `countdown top-up`, with its start, in ms. Three grantors, whose syncs `testing/nemesis/slow-sync.c` slowed. Debug builds on four cores of a busy machine, in turn, one figure for each run. Each run has 30 commands at 3 a second, and 600 at random times, 60 a second.
+The time of `countdown top-up`, with its start, in ms. Three grantors, whose syncs `testing/nemesis/slow-sync.c` slowed. Debug builds on four cores of a busy machine, one run of each. Each run has 30 commands at 3 a second, and 600 at random times, 60 a second.
 
 | Added to each sync | Commands a second | Release 0.8: p50; p99 | Now: p50; p99 |
 |---|---|---|---|
@@ -39,6 +39,8 @@ The time of `countdown top-up`, with its start, in ms. Three grantors, whose syn
 | 20 | 60 | 37; 62 | 46; 67 |
 | 100 | 3 | 121; 131 | 117; 121 |
 | 100 | 60 | 132; 159 | 172; 221 |
+
+A second round ran while the machine was starved, and says little. With syncs of 20 ms and 60 commands a second, 0.8 had 112 and 553, and this build 150 and 1,214. Its last run was cut off.
 
 The release builds' figures are in [the entry that brought previews](overlapping-syncs.md#figures), with 500 jobs starting each second. They were not measured again. From `delegate` to the first read, the slowest 1% took 52 ms without previews and 36 with them if syncs took 20 ms. With syncs of 2 ms it was 13 to 15 against 13, and the grantors used about a tenth less processor time without. A refill that is an advance waits for no disk, and reads under a reserve wait for none.
 

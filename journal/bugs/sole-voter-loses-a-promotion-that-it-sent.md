@@ -28,7 +28,7 @@ Rejected:
 
 The fix cannot reach a newcomer that got such an entry from 0.8, until the sole voter next replicates to it.
 
-A neighbour: the founder's word was taken although a learner had applied entries that the folder lacks. It is refused now. A learner's longer log alone is no proof, since a power cut takes a leader's last entries too.
+A neighbour: the founder's word was taken although a learner had applied entries that the folder lacks. It is refused now. The first fix passed over a silent learner, and the word then took effect as soon as that answered, so silence is refused too. A learner's longer log alone is no proof, since a power cut takes a leader's last entries too.
 
 ## Test
 
