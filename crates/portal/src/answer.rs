@@ -289,6 +289,10 @@ impl Asked<'_> {
                 Redirect::temporary(&page::address(target, &folder.shown_as)).into_response()
             );
         }
+        if wget::is_asking(&self.request.headers) {
+            let (address, http) = (page::address(target, &folder.shown_as), self.request.version);
+            return lists::anchors((folder, address), listed, room, http).await;
+        }
         let first = self.option("from").and_then(|it| it.parse().ok()).unwrap_or(0);
         page::folder(&folder, listed, room, (target, first), &self.site.run).await
     }

@@ -8,13 +8,14 @@ use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use countdown_client::{Entry, FileEntry, FileOrPage, FolderPage, Kind, PageCursor};
-use countdown_gateway::http::{Propfind, none_if_broken};
+use countdown_gateway::http::{Propfind, encode_name, none_if_broken};
 use countdown_model::{Refusal, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::downloads::Download;
 use crate::folder::Folder;
 use crate::room::Reservation;
+use crate::wget;
 
 /// The symbolic links of one list that are followed at a time.
 const LOOK_UPS_AT_ONCE: usize = 4;
@@ -28,9 +29,10 @@ enum Form {
     /// The files, as `b3sum --check` reads them.
     Checksums,
     Properties(Propfind),
+    /// An anchor for each entry, below the folder's address.
+    Anchors(String),
 }
 
-/// HTTP/1.0 has no chunks, so there the list is measured first, and its length shows a break.
 pub async fn checksums(
     folder: Folder,
     first: FolderPage,
@@ -38,18 +40,25 @@ pub async fn checksums(
     http: Version,
     download: Option<Arc<Download>>,
 ) -> Result<Response, Refusal> {
-    let list = List { folder, form: Form::Checksums };
-    let (start, next) = list.text(first).await?;
-    let length = if http < Version::HTTP_11 {
-        Some([(header::CONTENT_LENGTH, start.len() + list.length_from(next.as_ref()).await?)])
-    } else {
-        None
-    };
     let headers = [
         (header::CONTENT_TYPE, "text/plain; charset=utf-8"),
         (header::CONTENT_DISPOSITION, "attachment; filename=checksums.b3"),
     ];
-    Ok((headers, length, list.into_body(room.hold(start)?, next, download)).into_response())
+    let list = List { folder, form: Form::Checksums };
+    Ok((headers, list.into_reply(first, room, http, download).await?).into_response())
+}
+
+/// One page for all of the folder at `address`. wget would fetch numbered pages minutes apart, from
+/// several versions, and miss the rows that have moved between them.
+pub async fn anchors(
+    (folder, address): (Folder, String),
+    first: FolderPage,
+    room: Reservation,
+    http: Version,
+) -> Result<Response, Refusal> {
+    let headers = [(header::CONTENT_TYPE, "text/html; charset=utf-8")];
+    let list = List { folder, form: Form::Anchors(address) };
+    Ok((headers, list.into_reply(first, room, http, None).await?).into_response())
 }
 
 /// The reply to a `PROPFIND` of depth 1.
@@ -66,6 +75,23 @@ pub async fn properties(
 }
 
 impl List {
+    /// HTTP/1.0 has no chunks, so there the list is measured first, and its length shows a break.
+    async fn into_reply(
+        self,
+        first: FolderPage,
+        room: Reservation,
+        http: Version,
+        download: Option<Arc<Download>>,
+    ) -> Result<Response, Refusal> {
+        let (start, next) = self.text(first).await?;
+        let length = if http < Version::HTTP_11 {
+            Some([(header::CONTENT_LENGTH, start.len() + self.length_from(next.as_ref()).await?)])
+        } else {
+            None
+        };
+        Ok((length, self.into_body(room.hold(start)?, next, download)).into_response())
+    }
+
     fn into_body(
         self,
         start: Bytes,
@@ -105,17 +131,29 @@ impl List {
     ) -> Result<(String, Option<PageCursor>), Refusal> {
         let files = stream::iter(0..entries.len())
             .map(|place| file_of(&self.folder, &entries[place], &entries))
-            .buffered(LOOK_UPS_AT_ONCE);
-        let files: Vec<_> = files.try_collect().await?;
+            .buffered(LOOK_UPS_AT_ONCE)
+            .try_collect::<Vec<_>>();
         let text = match &self.form {
-            Form::Checksums => entries.iter().zip(files).filter_map(checksum).collect(),
+            Form::Checksums => entries.iter().zip(files.await?).filter_map(checksum).collect(),
             Form::Properties(asked) => {
                 let end = if next.is_none() { Propfind::END } else { "" };
-                asked.entries(&entries, &files).await? + end
+                asked.entries(&entries, &files.await?).await? + end
+            }
+            // With a base, the text does not grow with the folder's depth.
+            Form::Anchors(address) => {
+                let anchors = String::from_iter(entries.iter().map(anchor));
+                format!("<base href=\"{address}\">\n{anchors}")
             }
         };
         Ok((text, next))
     }
+}
+
+fn anchor(entry: &Entry) -> String {
+    // With a slash, wget asks even for a name that it drops, and so meets its refusal.
+    let has_slash = matches!(entry.kind, Kind::Folder(_)) || wget::is_dropped(&entry.name);
+    let slash = if has_slash { "/" } else { "" };
+    format!("<a href=\"{}{slash}\"></a>\n", encode_name(entry.spelled()))
 }
 
 fn checksum((entry, file): (&Entry, Option<FileEntry>)) -> Option<String> {

@@ -6,10 +6,11 @@ use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
 use countdown_client::{BLOCK_BYTES, Entry, FolderPage, Kind, Modified};
-use countdown_gateway::http::{encode_name, refusal_reply, split_secret};
+use countdown_gateway::http::{decode_path, encode_name, refusal_reply, split_secret};
 use countdown_model::delivery::PIECE_BYTES;
 use countdown_model::query::CapView;
 use countdown_model::{Outcome, Refusal, SharePath};
+use percent_encoding::percent_decode_str;
 use serde_json::json;
 
 use crate::folder::{Folder, top};
@@ -312,9 +313,14 @@ fn home_from(target: &str) -> String {
     }
 }
 
-/// The URL of `folder`, relative to `target`.
+/// The URL of `folder`, relative to `target`. The names that both share keep the Unicode spelling of `target`.
 pub fn address(target: &str, folder: &SharePath) -> String {
-    folder.parts().fold(home_from(target), |all, name| format!("{all}{}/", encode_name(name)))
+    let mut asked = split_secret(target).1.split('/');
+    folder.parts().fold(home_from(target), |all, name| {
+        let same = asked.next().filter(|it| decode_path(it).is_ok_and(|it| it.as_str() == name));
+        let spelled = same.map(|it| percent_decode_str(it).decode_utf8_lossy());
+        format!("{all}{}/", encode_name(spelled.as_deref().unwrap_or(name)))
+    })
 }
 
 fn date(modified: Modified) -> Option<String> {

@@ -59,7 +59,7 @@ pub fn of_upload(refusal: &Refusal) -> Words {
         (_, Outcome::Denied) => return of(refusal),
         (_, Outcome::Exhausted) => (
             "This link has too little room left",
-            "Ask its sender to top it up, and try again. What was sent is kept.".into(),
+            "Ask its sender to top it up, and try again.".into(),
         ),
         (_, Outcome::NotFound) => ("This upload was dropped", "Try again, to send it anew.".into()),
         (_, Outcome::BadInput) => ("These files cannot be sent", format!("{refusal}.").into()),

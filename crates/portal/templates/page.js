@@ -14,6 +14,7 @@ const UNPLAYABLE = {
 const NO_PICTURE = { ...UNPLAYABLE, advice: `${UNPLAYABLE.advice} Or click it again for its sound alone.` };
 const INTERRUPTED = { title: "The connection was lost", advice: "Try again in a minute.", may_pass: true };
 const UNFINISHED = { title: "A download was interrupted", advice: "If it has not finished, start it again." };
+const OUTDATED = { title: "That file has been replaced or removed", advice: "The list shows what is there now." };
 const JSON_REPLY = { accept: "application/json" };
 
 const [main, stage, notice, left] =
@@ -40,20 +41,18 @@ function showNotice() {
   const words = refusal ?? failure?.words;
   const texts = [words?.title, refusal ? "" : failure?.name, words?.advice].map((it) => it ?? "");
   if (dismissed !== words?.title) dismissed = null;
-  const wasHidden = notice.hidden;
   notice.hidden = !words || dismissed !== null;
   // A screen reader announces every change.
   [...notice.querySelectorAll("p > *")].forEach((part, place) => {
     if (part.textContent !== texts[place]) part.textContent = texts[place];
   });
-  main.style.setProperty("--notice", `${notice.offsetHeight}px`);
-  if (notice.hidden) return;
   // Nothing shows over a full screen. A movie first plays what it has.
-  if (document.fullscreenElement && isStarved()) document.exitFullscreen();
-  if (wasHidden) uncoverControls();
+  if (!notice.hidden && document.fullscreenElement && isStarved()) document.exitFullscreen();
 }
 
+// It runs whenever the notice or the stage changes its size.
 function uncoverControls() {
+  main.style.setProperty("--notice", `${notice.offsetHeight}px`);
   const [own, cover] = [stage, notice].map((it) => it.getBoundingClientRect());
   if (!notice.hidden && own.bottom > cover.top && own.top < innerHeight) stage.scrollIntoView({ block: "end" });
 }
@@ -226,6 +225,17 @@ async function replaceList() {
   if (!focused.isConnected) successorOf(focused)?.focus({ preventScroll: true });
   labelRows();
   registerWorker();
+  await closeIfOutdated(rows[place] && listedHash(shown));
+}
+
+// A player never stays under the checksum of other bytes. A file with none `listed` may be on another page.
+async function closeIfOutdated(listed) {
+  const player = screen.firstChild;
+  if (!player?.src) return;
+  const hash = listed ?? (await hashOf(shown.href));
+  if (!player.isConnected || player.src.endsWith(`?hash=${hash}`)) return;
+  setFailure({ words: OUTDATED, name: player.alt });
+  close();
 }
 
 // What has taken the place of an anchor of an earlier list.
@@ -293,7 +303,6 @@ function createPlayer(element, name, needsPicture) {
     if (position) player.currentTime = position;
     stage.removeAttribute("aria-busy");
     stage.scrollIntoView({ block: "nearest" });
-    uncoverControls();
   };
   player.onerror = async () => {
     if (!player.isConnected) return;
@@ -317,6 +326,7 @@ function createPlayer(element, name, needsPicture) {
 async function show(anchor, needsPicture) {
   const top = anchor.getBoundingClientRect().top;
   close();
+  if (failure?.words === OUTDATED && anchor.isConnected) setFailure(null);
   scrollBy(0, anchor.getBoundingClientRect().top - top);
   const name = anchor.querySelector("bdi").textContent;
   const player = createPlayer(anchor.dataset.element, name, needsPicture);
@@ -394,6 +404,7 @@ notice.querySelector("button").onclick = () => {
   showNotice();
 };
 addEventListener("fullscreenchange", uncoverControls);
+for (const it of [notice, stage]) new ResizeObserver(uncoverControls).observe(it);
 for (const use of ["pointerdown", "keydown"]) addEventListener(use, () => (unaskedLists = 0));
 addEventListener("keydown", (event) => event.key === "Escape" && close());
 

@@ -6,7 +6,8 @@ const AT_ONCE = 6;
 /** The most tabs that keep one of those for `stay`. The pieces need the others. */
 const STAYING_TABS = 3;
 const RETRY_MS = 2000;
-const SHOWN_NAMES = 10;
+/** A proxy gives these for a slow visitor, and for too many requests. */
+const PASSING_STATUSES = [408, 429];
 /** No interface of a browser shows that it has left something out. */
 const UNSEEN =
   "That may not be all: a browser can hide a folder's symbolic links, empty folders and oddly encoded names. " +
@@ -17,6 +18,7 @@ const OFFLINE = { title: "The connection is lost", advice: "It goes on by itself
 const prefix = `upload-${await digest(new URL(home, location).pathname)}-`;
 /** The secrets of unfinished uploads, as in the browser's storage. */
 const begun = new Map();
+let leftOut = [];
 let isBusy = false;
 
 /** A browser may forbid storage. An upload then resumes only while its page is open. */
@@ -32,6 +34,13 @@ function say(title, detail = "") {
   $("#work").hidden = false;
   $("#title").textContent = title;
   $("#detail").textContent = detail;
+}
+
+/** The note stays beside the upload's result, until other files are chosen. */
+function noteLeftOut(names) {
+  leftOut = leftOut.concat(names);
+  const note = `Left out ${counted(leftOut.length, "name")}: ${leftOut.join(", ")}`;
+  $("#left-out").textContent = leftOut.length > 0 ? note : "";
 }
 
 function size(bytes) {
@@ -53,8 +62,9 @@ async function ask(method, query, body) {
     if (reply?.ok && answer) return answer;
     if (answer?.refusal) {
       refusal = { ...answer.refusal, status: reply.status };
-    } else if (reply && !reply.ok && reply.status < 500) {
+    } else if (reply && !reply.ok && reply.status < 500 && !PASSING_STATUSES.includes(reply.status)) {
       refusal = { title: `A proxy refused the upload (${reply.status})`, advice: "Tell the link's sender." };
+      refusal.status = reply.status;
     }
     if (!refusal.may_pass) throw refusal;
     say(refusal.title, refusal.advice);
@@ -86,13 +96,12 @@ async function begin(items) {
   }
   const { upload, unwanted } = await ask("POST", "", list);
   if (upload) return upload;
-  const names = unwanted.slice(0, SHOWN_NAMES).map((at) => items[at].path).join(", ");
+  const names = unwanted.map((at) => items[at].path);
   const title = `This link does not take ${counted(unwanted.length, "name")}`;
-  const more = unwanted.length > SHOWN_NAMES ? ", …" : "";
-  const advice = `${names}${more}. Nothing has been sent. Rename them to send them too.`;
+  const advice = `${names.join(", ")}. Nothing has been sent. Rename them to send them too.`;
   const left = new Set(unwanted);
   const others = items.filter((_, at) => !left.has(at));
-  throw { title, advice, next: others.length > 0 && ["Send the others", () => send(others)] };
+  throw { title, advice, next: others.length > 0 && ["Send the others", () => (noteLeftOut(names), send(others))] };
 }
 
 /** Does `work` for a few at a time. After a failure it begins no more, and throws that once all have ended. */
@@ -183,13 +192,13 @@ async function requireUntouched({ path, file, entry }) {
   await chunks.next().then(() => chunks.return()).catch(() => changed(path));
 }
 
-async function sendPieces(upload, files, missing) {
+async function sendPieces(title, upload, files, missing) {
   const pieces = files.flatMap(({ path, file, hashes }) => {
     return slicesOf(file).map((slice, at) => ({ path, slice, hash: hashes[at] }));
   });
   const wanted = new Set(missing);
   const sent = pieces.reduce((sum, it, number) => sum + (wanted.has(number) ? 0 : it.slice.size), 0);
-  const onSent = progress("Sending…", files, sent);
+  const onSent = progress(title, files, sent);
   await forEach(missing, async (number) => {
     const { path, slice, hash } = pieces[number];
     const body = new Uint8Array(await slice.arrayBuffer().catch(() => changed(path)));
@@ -217,6 +226,7 @@ async function deliver(items, signal) {
   upload ??= stored((it) => it.getItem(key)) ?? begun.get(key);
   const lost = (refusal) => (refusal.status == 404 ? null : Promise.reject(refusal));
   let state = upload && (await ask("GET", `?upload=${upload}`).catch(lost));
+  const title = upload && !state ? "Sending anew, as the portal has dropped the earlier part…" : "Sending…";
   if (!state) {
     upload = await begin(items);
     state = await ask("GET", `?upload=${upload}`);
@@ -224,8 +234,8 @@ async function deliver(items, signal) {
   begun.set(key, upload);
   stored((it) => it.setItem(key, upload));
   stay(upload, signal);
-  while (!state.delivered) {
-    await sendPieces(upload, files, state.missing);
+  while (state.missing) {
+    await sendPieces(title, upload, files, state.missing);
     await survey("Checking that nothing has changed…", files);
     // The survey may have taken minutes.
     await forEach(files, requireUntouched);
@@ -234,7 +244,9 @@ async function deliver(items, signal) {
   }
   begun.delete(key);
   stored((it) => it.removeItem(key));
-  return state.delivered;
+  if (state.delivered) return state.delivered;
+  const advice = `Ask the link's sender whether the folder ${state.unknown} has arrived, before you send them again.`;
+  throw { title: "The files may have been delivered", advice };
 }
 
 /** `chosen` may be a promise. An item has a `path`, and a `file` unless it is an empty folder. */
@@ -265,6 +277,12 @@ async function send(chosen) {
   isBusy = $("#drop").hidden = false;
 }
 
+function sendChosen(chosen) {
+  leftOut = [];
+  noteLeftOut([]);
+  send(chosen);
+}
+
 async function itemsIn(entry) {
   const path = entry.fullPath.slice(1);
   if (entry.isFile) return [{ path, entry, file: await fileOf(entry) }];
@@ -282,9 +300,11 @@ for (const kind of ["files", "folder"]) {
   const input = $(`#${kind}`);
   $(`#pick-${kind}`).onclick = () => input.click();
   input.onchange = () => {
-    const items = [...input.files].map((file) => ({ path: file.webkitRelativePath || file.name, file }));
+    // Chromium turns a name's backslash into a slash, but only in the path.
+    const pathOf = (file) => file.webkitRelativePath.slice(0, -file.name.length) + file.name;
+    const items = [...input.files].map((file) => ({ path: pathOf(file), file }));
     input.value = "";
-    if (items.length > 0) send(items);
+    if (items.length > 0) sendChosen(items);
   };
 }
 addEventListener("dragover", (event) => event.preventDefault());
@@ -295,7 +315,8 @@ addEventListener("drop", (event) => {
     const [entry, file] = [it.webkitGetAsEntry(), it.getAsFile()];
     return entry ? itemsIn(entry) : [{ path: file.name, file }];
   };
-  if (files.length > 0) send(Promise.all(files.map(itemsOf)).then((all) => all.flat()));
+  if (isBusy) noteLeftOut(files.map((it) => `${it.getAsFile().name} (dropped during this upload)`));
+  else if (files.length > 0) sendChosen(Promise.all(files.map(itemsOf)).then((all) => all.flat()));
 });
 addEventListener("beforeunload", (event) => isBusy && event.preventDefault());
 $("#unfinished").hidden = !hasUnfinished(prefix);

@@ -62,6 +62,12 @@ impl<'a> Chromium<'a> {
         self.call_on(selector, "click", json!({}));
     }
 
+    /// Runs JavaScript that needs a click before it. A real click counts for only five seconds.
+    pub fn as_if_clicked(&self, expression: &str) {
+        let params = json!({"expression": expression, "userGesture": true, "awaitPromise": true});
+        self.call("/goog/cdp/execute", json!({"cmd": "Runtime.evaluate", "params": params}));
+    }
+
     /// As in the dialogue of a file input.
     pub fn choose(&self, selector: &str, path: &Path) {
         self.call_on(selector, "value", json!({"text": path}));

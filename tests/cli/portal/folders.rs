@@ -95,6 +95,9 @@ fn the_guides_wget_saves_each_name_as_it_is_or_fails() {
         (&in_long_folder, false),
         ("p%20c", false),
         ("p%20c/f", false),
+        ("leader.countdown.html", false),
+        (".countdown?", false),
+        ("cafe\u{301}/re\u{301}el/f", true),
     ];
     for (number, (name, _)) in names.iter().enumerate() {
         write(cluster.path(format!("reel/{number}/{name}")), "bytes");
@@ -105,6 +108,37 @@ fn the_guides_wget_saves_each_name_as_it_is_or_fails() {
         let code = guides_wget(&portal.link(&format!("--path {number} --reads 99")), "got");
         assert_eq!(code == 0, cluster.path(format!("got/{number}/{name}")).exists(), "{name}");
         assert!(code == 0 || !must_work, "{name}");
+    }
+}
+
+/// Expected to fail: see `journal/bugs/wget-respells-the-links-own-folder.md`.
+#[test]
+#[should_panic(expected = "saved under another spelling")]
+fn the_guides_wget_keeps_the_spelling_of_the_links_own_folder() {
+    let cluster = Cluster::new();
+    cluster.share(&[("cafe\u{301}/f", 9)]);
+    let portal = Portal::start(&cluster);
+    let code = guides_wget(&portal.link("--path cafe\u{301} --reads 99"), "got");
+    assert!(
+        code != 0 || cluster.path("got/cafe\u{301}/f").exists(),
+        "saved under another spelling"
+    );
+}
+
+#[test]
+fn wget_gets_all_names_of_a_large_folder_in_one_reply() {
+    const FRAMES: usize = 12_000;
+    let cluster = Cluster::new();
+    for frame in 0..FRAMES {
+        write(cluster.path(format!("reel/seq/reel7_sh010_main_plate_v003.{frame:05}.exr")), "");
+    }
+    cluster.share(&[]);
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--reads 99 --follow");
+    for http in ["--http1.1", "--http1.0"] {
+        let reply = link.get("seq/", &["-AWget/1.21", http]);
+        assert_eq!(text(&reply).matches(".exr\"").count(), FRAMES);
+        assert!(!text(&reply).contains("?from="));
     }
 }
 

@@ -43,15 +43,24 @@ fn a_movie_that_runs_out_leaves_full_screen_and_keeps_its_controls_in_reach_on_a
     let portal = Portal::start(&cluster);
     let browser = Chromium::start(&cluster);
     browser.resize(360, 640, true);
-    for is_full in [false, true] {
+    for (is_full, is_answered_late) in [(false, false), (false, true), (true, false)] {
         browser.open(&portal.link("--path dailies --reads 80").url);
         browser.click(".open.video");
         browser.wait_until(PLAYS);
         if is_full {
-            browser.eval("$('video').requestFullscreen()");
+            browser.as_if_clicked("document.querySelector('video').requestFullscreen()");
             assert_eq!(browser.eval("document.fullscreenElement != null"), true);
         }
         browser.eval("$('video').playbackRate = 4");
+        if is_answered_late {
+            // A shorter notice then comes first.
+            browser.eval(
+                "void (fetch = ((real, gate) => (...all) => gate.then(() => real(...all)))\
+                 (fetch, new Promise(it => window.release = it)))",
+            );
+            browser.wait_until("$('video').error != null && !$('#notice').hidden");
+            browser.eval("release()");
+        }
         browser.wait_for_text("This link is used up");
         let edge = |it: &str, side: &str| format!("$('{it}').getBoundingClientRect().{side}");
         let is_clear = format!("{} <= {}", edge("#stage", "bottom"), edge("#notice", "top"));
@@ -168,6 +177,25 @@ fn a_player_goes_on_while_its_list_follows_and_the_row_of_a_deleted_file_goes_wi
     browser.wait_until(&format!("{NAMES}.includes('b')"));
     browser.press('\u{e00c}');
     assert_eq!(browser.eval(NAMES), json!(["a", "b", "notes", "z"]));
+}
+
+#[test]
+fn a_player_closes_when_its_file_is_replaced_or_removed() {
+    let cluster = made_by(&format!("{SOUND}=9 mix.wav; ln -s mix.wav latest.wav"));
+    let portal = Portal::start(&cluster);
+    let browser = Chromium::start(&cluster);
+    browser.open(&portal.link("--reads 1000 --follow").url);
+    let [ten, eleven] = [10, 11].map(|seconds| format!("{SOUND}={seconds} mix.wav"));
+    for (name, seconds, change) in
+        [("mix", 9, &*ten), ("latest", 10, &eleven), ("mix", 11, "rm *.wav")]
+    {
+        browser.click(&format!(".open[href$='{name}.wav']"));
+        browser.wait_until(&format!("$('audio')?.duration == {seconds} && $('#notice').hidden"));
+        publish(&cluster, change);
+        browser.wait_for_text("That file has been replaced or removed");
+        assert_eq!(browser.eval("$$('audio').length"), 0);
+    }
+    assert_eq!(browser.eval(NAMES), json!(["notes"]));
 }
 
 #[test]

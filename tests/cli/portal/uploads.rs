@@ -10,6 +10,7 @@ use std::time::Instant;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use super::chosen_bytes::hold_pieces;
 use super::chromium::Chromium;
 use super::{Link, Portal, text};
 use crate::common::{Cluster, MIB, assert_same_folders, eventually, noise, write};
@@ -250,6 +251,80 @@ fn an_upload_that_was_published_unnoted_is_reported_and_not_delivered_again() {
     let name = folder.file_name().unwrap().to_str();
     assert_eq!(link.call("POST", &upload, b"").1, json!({"delivered": name}));
     assert!(arrived(&cluster).is_empty() && spooled(&cluster).is_empty());
+}
+
+#[test]
+fn an_upload_that_was_published_unnoted_is_never_called_undelivered_after_many_others() {
+    let cluster = receiving();
+    let portal = Portal::start(&cluster);
+    let link = portal.link(&format!("{INBOX} 1000"));
+    let send = |name: &str| {
+        let upload = link.begin(json!([[name, 3]]));
+        assert_eq!(link.add(&upload, 0, b"one"), 200);
+        upload
+    };
+    let deliver_unnoted = |upload: &str, name: &str| {
+        let spool = spooled(&cluster).into_iter().find(|it| it.join("files").join(name).exists());
+        let note = spool.unwrap().join("delivered");
+        fs::create_dir(&note).unwrap();
+        assert_eq!(link.call("POST", upload, b"").0, 500);
+        fs::remove_dir(note).unwrap();
+    };
+    let [first, second] = ["first", "second"].map(send);
+    deliver_unnoted(&first, "first");
+    // The group remembers 64 deliveries of a device. No upload begins after the second's.
+    let others = Vec::from_iter((0..65).map(|_| send("other")));
+    deliver_unnoted(&second, "second");
+    others.iter().for_each(|it| assert_eq!(link.call("POST", it, b"").0, 200));
+    assert!(link.call("POST", &first, b"").1["delivered"].is_string());
+    assert!(link.call("POST", &second, b"").1["unknown"].is_string());
+    assert_eq!(arrived(&cluster).len(), 67);
+}
+
+#[test]
+fn the_result_names_all_that_was_left_out_and_a_backslash_stays_in_its_name() {
+    let cluster = receiving();
+    let portal = Portal::start(&cluster);
+    let browser = open(&cluster, &portal.link(&format!("{INBOX} 100")));
+    let rubbish = Vec::from_iter((10..40).map(|it| format!("shot/{it}.tmp")));
+    rubbish.iter().for_each(|it| write(cluster.path("sent").join(it), "x"));
+    write(cluster.path("sent/shot/back\\slash"), "good");
+    write(cluster.path("late.mov"), "late");
+    hold_pieces(&browser, 0);
+    browser.choose("#folder", &cluster.path("sent/shot"));
+    browser.wait_for_text(&format!("{}. Nothing has been sent", rubbish.join(", ")));
+    browser.click("#go-on");
+    browser.wait_until("held == 1");
+    browser.drop_in(&[&cluster.path("late.mov")]);
+    browser.wait_for_text("late.mov");
+    browser.eval("letPass()");
+    browser.wait_for_text("Delivered 1 file");
+    browser.wait_for_text(&format!("Left out 31 names: {}, late.mov", rubbish.join(", ")));
+    assert!(arrived(&cluster)[0].join("shot/back\\slash").is_file());
+}
+
+#[test]
+fn a_page_outlasts_a_proxys_limits_and_says_when_it_must_start_over() {
+    let cluster = receiving();
+    let portal = Portal::start(&cluster);
+    let browser = open(&cluster, &portal.link(&format!("{INBOX} 100")));
+    write(cluster.path("sent/cut.mov"), "cut");
+    browser.eval(
+        "void ((real, statuses) => (window.fetch = async (url, options) => {
+            const status = url.includes('piece=') && statuses.shift();
+            return status ? new Response('', {status}) : real(url, options);
+        }))(fetch, [429, 408, 403])",
+    );
+    browser.choose("#files", &cluster.path("sent/cut.mov"));
+    browser.wait_for_text("A proxy refused the upload (403)");
+    // As if it had made way for another.
+    browser.eval("Object.keys(localStorage).forEach(it => localStorage[it] = 'dropped')");
+    hold_pieces(&browser, 0);
+    browser.click("#go-on");
+    browser.wait_for_text("Sending anew");
+    browser.eval("letPass()");
+    browser.wait_for_text("Delivered 1 file");
+    assert_same_folders(&cluster.path("sent"), &arrived(&cluster)[0]);
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //! | `GET ?upload=SECRET` | Lists its missing pieces |
 //! | `GET ?upload=SECRET&stay` | Never ends, and so shows through a proxy that the upload is being sent |
 //! | `PUT ?upload=SECRET&piece=N` | Adds a piece |
-//! | `POST ?upload=SECRET` | Delivers it |
+//! | `POST ?upload=SECRET` | Delivers it, or lists its missing pieces, or says that its fate is `unknown` |
 
 mod plan;
 mod spool;
@@ -27,6 +27,7 @@ use bytes::Bytes;
 use countdown_client::{Client, Delivered, Put};
 use countdown_model::delivery::{PIECE_BYTES, Replace, Spelled};
 use countdown_model::query::{CapState, CapView};
+use countdown_model::writing::Fate;
 use countdown_model::{Refusal, SharePath};
 use futures::stream;
 use serde_json::{Value, json};
@@ -110,6 +111,7 @@ impl Uploads {
             return Ok(json!({"unwanted": unwanted}));
         }
         tokio::spawn(self.clone().forget_revoked());
+        self.settle_all().await?;
         // A page that starts over has left its earlier upload.
         visit.upload.lock().take();
         let secret = format!("{:032x}", rand::random::<u128>());
@@ -189,26 +191,40 @@ impl Uploads {
         if let Some(answer) = early.await? {
             return Ok(answer);
         }
-        if !self.is_published(&upload).await? {
-            // The answer to a commit may have been lost, and its repeat refused.
-            if let Err(refusal) = self.put(&link, &upload).await
-                && !self.is_published(&upload).await?
-            {
-                return Err(refusal);
+        let mut fate = self.settle(&upload).await?;
+        if fate == Fate::Unpublished {
+            match self.put(&link, &upload).await {
+                Ok(_) => fate = note(&upload, Fate::Published { has_repeats: false }).await?,
+                // The answer to a commit may have been lost, and its repeat refused.
+                Err(refusal) => match self.settle(&upload).await? {
+                    Fate::Unpublished => return Err(refusal),
+                    settled => fate = settled,
+                },
             }
         }
-        let held = upload.clone();
-        blocking(move || held.spool.on_delivered().map_err(fault)).await?;
-        Ok(json!({"delivered": upload.spool.plan.folder.path().name()}))
+        let answer = if fate.is_published() { "delivered" } else { "unknown" };
+        Ok(json!({answer: upload.spool.plan.folder.path().name()}))
     }
 
-    /// Only the group knows whether the last attempt was published, if that was cut short.
-    async fn is_published(&self, upload: &Arc<Upload>) -> Result<bool, Refusal> {
+    /// Only the group knows whether an attempt that was cut short was published. It needs the upload's turn.
+    async fn settle(&self, upload: &Arc<Upload>) -> Result<Fate, Refusal> {
         let held = upload.clone();
-        match blocking(move || held.spool.last_attempt().map_err(fault)).await? {
-            Some(name) => Ok(self.client.settle_delivery(name).await?.is_published()),
-            None => Ok(false),
+        match blocking(move || held.spool.open_attempt().map_err(fault)).await? {
+            Some(name) => note(upload, self.client.settle_delivery(name).await?).await,
+            None => Ok(Fate::Unpublished),
         }
+    }
+
+    /// The group remembers only a device's latest deliveries, so it is asked before more follow.
+    async fn settle_all(&self) -> Result<(), Refusal> {
+        let store = self.store.clone();
+        for upload in blocking(move || Ok(store.attempted())).await? {
+            if let Ok(_turn) = upload.turn.try_lock() {
+                // One upload's trouble must not stop another. Its own next request meets that again.
+                _ = self.settle(&upload).await;
+            }
+        }
+        Ok(())
     }
 
     async fn put(&self, link: &Link, upload: &Arc<Upload>) -> Result<Delivered, Refusal> {
@@ -229,6 +245,17 @@ impl Uploads {
             refusal => refusal,
         })
     }
+}
+
+/// Notes the `fate` of the upload's open attempt, and gives it back.
+async fn note(upload: &Arc<Upload>, fate: Fate) -> Result<Fate, Refusal> {
+    let held = upload.clone();
+    let write = move || match fate {
+        Fate::Published { .. } => held.spool.on_delivered(),
+        Fate::Unpublished => held.spool.on_unpublished(),
+        Fate::Forgotten => Ok(()),
+    };
+    blocking(move || write().map(|()| fate).map_err(fault)).await
 }
 
 fn add(upload: &Upload, piece: u64, bytes: &[u8]) -> Result<Value, Refusal> {

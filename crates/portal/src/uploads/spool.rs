@@ -5,7 +5,7 @@
 //! | `plan.json` | The [`Plan`]. It is written last, so a folder without one is rubbish |
 //! | `files/` | What will be delivered |
 //! | `pieces` | A byte for each piece, which is set once that piece is synced |
-//! | `attempt` | The name under which it was last handed to the receiver, or zeros |
+//! | `attempt` | The name under which it was handed to the receiver, or zeros if that is known to have failed |
 //! | `undelivered` | The name of its folder in the share |
 //! | `delivered` | That file, renamed. The others are then deleted |
 //!
@@ -87,17 +87,23 @@ impl Spool {
         Ok(places.map(|it| it.length).sum())
     }
 
-    pub fn last_attempt(&self) -> io::Result<Option<DeliveryName>> {
-        let mut bytes = [0; 8];
-        File::open(self.folder.join(ATTEMPT))?.read_exact_at(&mut bytes, 0)?;
-        Ok((bytes != [0; 8]).then(|| DeliveryName(u64::from_le_bytes(bytes))))
-    }
-
     pub fn new_attempt(&self) -> io::Result<DeliveryName> {
         let name = DeliveryName::new(SystemTime::now(), rand::random_range(1..=u32::MAX));
+        self.write_attempt(name.0).map(|()| name)
+    }
+
+    pub fn on_unpublished(&self) -> io::Result<()> {
+        self.write_attempt(0)
+    }
+
+    pub fn open_attempt(&self) -> io::Result<Option<DeliveryName>> {
+        open_attempt(&self.folder)
+    }
+
+    fn write_attempt(&self, name: u64) -> io::Result<()> {
         let file = File::options().write(true).open(self.folder.join(ATTEMPT))?;
-        file.write_all_at(&name.0.to_le_bytes(), 0)?;
-        file.sync_data().map(|()| name)
+        file.write_all_at(&name.to_le_bytes(), 0)?;
+        file.sync_data()
     }
 
     /// Whether every item is there with its size. A power cut may have taken some names.
@@ -117,6 +123,13 @@ impl Spool {
         File::open(&self.folder)?.sync_all()?;
         clear(&self.folder)
     }
+}
+
+/// The delivery of the upload in `folder` whose fate is not noted, if there is one.
+pub fn open_attempt(folder: &Path) -> io::Result<Option<DeliveryName>> {
+    let mut bytes = [0; 8];
+    File::open(folder.join(ATTEMPT))?.read_exact_at(&mut bytes, 0)?;
+    Ok((bytes != [0; 8]).then(|| DeliveryName(u64::from_le_bytes(bytes))))
 }
 
 /// The name that the upload in `folder` got, if it is delivered.

@@ -106,6 +106,13 @@ impl Store {
         folders_in(&self.folder).filter_map(|it| it.file_name()?.to_str()?.parse().ok()).collect()
     }
 
+    /// The uploads whose delivery was cut short, or is under way.
+    pub fn attempted(&self) -> Vec<Arc<Upload>> {
+        let all = folders_in(&self.folder).flat_map(|link| Vec::from_iter(folders_in(&link)));
+        let attempted = all.filter(|it| matches!(spool::open_attempt(it), Ok(Some(_))));
+        attempted.filter_map(|it| self.open(&it).ok()).collect()
+    }
+
     pub fn forget(&self, link: Hash) {
         let _changing = self.changing.lock();
         _ = fs::remove_dir_all(self.folder.join(link.to_string()));
