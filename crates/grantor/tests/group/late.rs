@@ -43,8 +43,12 @@ async fn bed_with_guest() -> Bed {
 async fn send_once(bed: &Bed, id: RequestId, command: &Command) -> Result<Reply, Refusal> {
     let (mut connection, call) = (bed.connect(1).await, Call::Command(id, command.clone()));
     connection.writer.send(&ToGrantor::Call { id: 1, call }).await.unwrap();
-    let FromGrantor::Reply { result, .. } = next(&mut connection).await else { panic!("no reply") };
-    result
+    // A grantor also tells each device which release is required.
+    loop {
+        if let FromGrantor::Reply { result, .. } = next(&mut connection).await {
+            return result;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
