@@ -1,6 +1,7 @@
 """Takes the group to the next release under load, one process at a time, by the manual's steps.
 
 It is the only round of its run, and `scripts/next-release.py` builds that release.
+It also takes a real earlier release to this one, without the steps about that script's new command.
 """
 
 import json
@@ -18,6 +19,7 @@ from cluster import AGENTS, PATIENCE_S, Cluster, Node, until
 from judge import Record
 from load import Load
 
+# The release of `scripts/next-release.py`.
 NEXT = "99.0.0"
 TOPPERS = 4
 
@@ -26,6 +28,7 @@ class Roll:
     def __init__(self, cluster: Cluster, load: Load, next_binary: Path) -> None:
         self.cluster, self.load, self.admin = cluster, load, cluster.admin
         self.old, self.new = cluster.binary, next_binary
+        self.release = subprocess.check_output([next_binary, "--version"], text=True).split()[1]
         self.is_over, self.is_played = Event(), False
 
     def play(self) -> None:
@@ -54,7 +57,7 @@ class Roll:
 
     def roll_grantors(self) -> None:
         first, second, *rest = self.cluster.grantors
-        self.refused("too new for a grantor", self.upgraded, "grantor", "new-terms")
+        self.refuses_new_terms("too new for a grantor")
         self.read_as_upgraded()
         self.swap(first, self.new)
         for leader in [first, second]:
@@ -71,7 +74,7 @@ class Roll:
             self.compare_digests()
         for grantor in [second, *rest]:
             self.swap(grantor, self.new)
-        self.refused("finish-upgrade", self.upgraded, "grantor", "new-terms")
+        self.refuses_new_terms("finish-upgrade")
         self.swap(first, self.old)
         self.make_lead(first)
         self.compare_digests()
@@ -118,10 +121,11 @@ class Roll:
         waiting = {words[0]: laptop.spawn(words, laptop.ip, **pipes) for words in [watch, portal]}
         for name, process in waiting.items():
             self.expect(f"the old {name} to start", bool(process.stdout.readline()), name)
-        self.refused("grantor require", self.upgraded, "grantor", "new-terms")
-        self.refused("shut itself out", laptop, "grantor", "require", NEXT)
-        self.upgraded.must("grantor", "require", NEXT)
-        self.upgraded.must("grantor", "new-terms")
+        self.refuses_new_terms("grantor require")
+        self.refused("shut itself out", laptop, "grantor", "require", self.release)
+        self.upgraded.must("grantor", "require", self.release)
+        if self.release == NEXT:
+            self.upgraded.must("grantor", "new-terms")
         until("the old peer to end", lambda: peer.process.poll() is not None)
         self.expect("the old peer's reason", "is too old" in peer.log.read_text(), peer.log)
         for name, process in waiting.items():
@@ -196,6 +200,10 @@ class Roll:
             read = cat.stdout.buffer.read()
         plate = (self.cluster.folder / "reel/plate").read_bytes()
         self.expect("the new reader's bytes", read == plate, len(read))
+
+    def refuses_new_terms(self, words: str) -> None:
+        if self.release == NEXT:
+            self.refused(words, self.upgraded, "grantor", "new-terms")
 
     def refused(self, words: str, node: Node, *command: str) -> None:
         said = run(node, *command)
