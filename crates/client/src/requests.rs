@@ -5,6 +5,7 @@
 //! the ids. So a file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
 //! The file of a [loan](Client::lending) stays, and its lender keeps it locked for as long as the loan is to last.
 //! A copy of the home has no such lock, so that file holds its own [`identity`], which a copy of it lacks.
+//! The requests of one [work](Client::provisionally) stand or fall together, so its last file lists the others.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -45,7 +46,12 @@ tokio::task_local! {
 struct Record {
     path: PathBuf,
     locked: File,
+    /// The requests that fall with this one.
+    others: Vec<RequestName>,
 }
+
+/// Where a file's list of other requests starts: after the place of its [`identity`].
+const OTHERS_AT: usize = size_of::<[[u8; 16]; 2]>();
 
 impl Client {
     /// Revokes what this device's grant or delegation `request` issued. If that has not taken effect
@@ -69,9 +75,11 @@ impl Client {
             if record.is_none() && !own.contains(&name) {
                 continue;
             }
-            match self.revoke_request(name).await {
-                Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
-                result => revoked.extend(result.is_ok_and(|it| it.revoked > 0).then_some(name)),
+            for name in record.iter().flat_map(|it| it.others.clone()).chain([name]) {
+                match self.revoke_request(name).await {
+                    Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
+                    result => revoked.extend(result.is_ok_and(|it| it.revoked > 0).then_some(name)),
+                }
             }
             self.abandoned().lock().remove(&name);
             // If the file stays, the revocation is only repeated.
@@ -93,9 +101,7 @@ impl Client {
         let issued = Arc::default();
         let value = PROVISIONAL.scope(Arc::clone(&issued), work).await?;
         let issued = std::mem::take(&mut *issued.lock());
-        for request in issued {
-            request.settle().await?;
-        }
+        settle(issued).await?;
         Ok(value)
     }
 
@@ -148,7 +154,7 @@ impl Client {
         (request.has_issued, request.has_lent) = (answer.is_ok(), answer.is_ok() && !is_own);
         match PROVISIONAL.try_with(Arc::clone) {
             Ok(issued) if answer.is_ok() => issued.lock().push(request),
-            _ => request.settle().await?,
+            _ => settle(vec![request]).await?,
         }
         answer
     }
@@ -195,7 +201,7 @@ impl Record {
             _ = staged.as_file().write_all_at(identity(staged.as_file())?.as_flattened(), 0);
         }
         staged.as_file().lock()?;
-        let record = Self { locked: staged.persist_noclobber(&path)?, path };
+        let record = Self { locked: staged.persist_noclobber(&path)?, path, others: Vec::new() };
         // The name is there by now, so the record must be kept whatever the disk says.
         _ = if is_new { durable::sync_path(folder) } else { sync(folder) };
         Ok(record)
@@ -212,7 +218,16 @@ impl Record {
         if is_a_copied_loan(&file)? {
             return Err(io::Error::other("its lender is in another home"));
         }
-        Ok(Self { path, locked: file })
+        let stored = fs::read(&path)?;
+        let others = String::from_utf8_lossy(stored.get(OTHERS_AT..).unwrap_or_default());
+        let others = others.lines().filter_map(|it| it.parse().ok()).collect();
+        Ok(Self { path, locked: file, others })
+    }
+
+    fn list(&self, others: &[RequestName]) -> io::Result<()> {
+        let lines = String::from_iter(others.iter().map(|it| format!("{it}\n")));
+        self.locked.write_all_at(lines.as_bytes(), OTHERS_AT as u64)?;
+        self.locked.sync_data()
     }
 
     /// Durably, as a file that came back after a power cut would have its capabilities revoked.
@@ -243,21 +258,36 @@ fn sync(folder: &Path) -> io::Result<()> {
     durable::sync_folder(&File::open(folder)?)
 }
 
-impl Pending {
-    /// Fails if the file stays, since the next command will then revoke what was issued.
-    async fn settle(mut self) -> Result<(), Refusal> {
-        if let Some(request) = self.name.filter(|_| self.has_lent) {
-            self.client.plain(Command::ConfirmRequest { request }).await?;
+/// Confirms all of `requests`, and then deletes their files. Until the last has gone, a failure or a kill
+/// abandons them all.
+async fn settle(mut requests: Vec<Pending>) -> Result<(), Refusal> {
+    let unwritable =
+        |it| Refusal::LocalFault(format!("the home cannot be written: {it}; repair it"));
+    // One that lends nothing has no holder to outlast a failure.
+    requests.sort_by_key(|it| (it.record.is_some(), it.has_lent));
+    if let Some((last, others)) = requests.split_last_mut() {
+        let others =
+            Vec::from_iter(others.iter().filter(|it| it.has_lent).filter_map(|it| it.name));
+        if !others.is_empty()
+            && let Some(record) = last.record.take()
+        {
+            let listed = spawn_blocking(move || record.list(&others).map(|()| record)).await;
+            last.record = Some(listed.map_err(io::Error::from).flatten().map_err(unwritable)?);
         }
-        if let (true, Ok(locks)) = (self.has_issued, LENT.try_with(Arc::clone)) {
-            locks.lock().extend(self.record.take().map(|it| it.locked));
-        }
-        delete(self.record.take()).await.map_err(|error| {
-            Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))
-        })?;
-        self.name = None;
-        Ok(())
     }
+    for Pending { name, client, .. } in requests.iter().filter(|it| it.has_lent) {
+        if let Some(request) = *name {
+            client.plain(Command::ConfirmRequest { request }).await?;
+        }
+    }
+    for request in &mut requests {
+        if let (true, Ok(locks)) = (request.has_issued, LENT.try_with(Arc::clone)) {
+            locks.lock().extend(request.record.take().map(|it| it.locked));
+        }
+        delete(request.record.take()).await.map_err(unwritable)?;
+    }
+    requests.iter_mut().for_each(|it| it.name = None);
+    Ok(())
 }
 
 impl Drop for Pending {

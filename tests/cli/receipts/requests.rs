@@ -237,3 +237,31 @@ fn a_members_first_use_of_its_teams_grant_waits_for_the_confirmation() {
     assert_eq!(eventually("it ends", || granting.exit_code()), 0);
     uses.iter().for_each(|line| _ = member.bytes(line));
 }
+
+#[test]
+fn a_command_of_several_requests_that_is_killed_at_its_last_step_leaves_none() {
+    let (cluster, cap, _) = lender();
+    let (folder, aside) = (cluster.agent(1).home.join("requests"), cluster.path("aside"));
+    fs::create_dir(&aside).unwrap();
+    let lend_thrice = async {
+        let client = Client::open(cluster.agent(1).home)?;
+        for _ in 0..3 {
+            let issue = Issue { to: vec!["agent-2".parse()?], reads: 3, scope: None, leaves: None };
+            client.delegate(cap.parse()?, issue, false).await?;
+        }
+        for name in stored_requests(&cluster) {
+            fs::hard_link(folder.join(&name), aside.join(name)).unwrap();
+        }
+        Ok::<_, Refusal>(())
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(Client::provisionally(lend_thrice)).unwrap();
+    cluster.agent(1).ok("caps");
+    assert_eq!(live_loans(&cluster), 3);
+
+    // The file that went last comes back.
+    let files = fs::read_dir(aside).unwrap().map(Result::unwrap);
+    let last = files.max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    fs::rename(last.path(), folder.join(last.file_name())).unwrap();
+    run_until_nothing_is_stored(&cluster);
+    assert_eq!(live_loans(&cluster), 0);
+}
