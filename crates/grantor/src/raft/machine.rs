@@ -180,7 +180,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
     /// Raft would stop at an error. The log still has everything, so it is given the last snapshot again.
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let state = self.state.take().ok_or_else(|| io::Error::other("it was built already"))?;
-        let error = match self.log.save_state(state).await {
+        let error = match save_if_it_loads(&self.log, state).await {
             Ok(snapshot) => return describe(snapshot),
             Err(error) => error,
         };
@@ -191,6 +191,15 @@ impl RaftSnapshotBuilder<Types> for Builder {
     }
 }
 
+/// A start replays the log with no check, so a state that a load would refuse is safe only there.
+async fn save_if_it_loads(log: &Log, state: State) -> io::Result<SnapshotFile> {
+    let check = move || match state.ledger.check_stored() {
+        Ok(()) => Ok(state),
+        Err(fault) => Err(io::Error::new(io::ErrorKind::InvalidData, fault)),
+    };
+    log.save_state(log.store.in_background(check).await?).await
+}
+
 /// `None` for a ledger of format 2, which a look would convert.
 fn work_counts(state: &State) -> Option<WorkCounts> {
     state.ledger.is_upgraded().then(|| WorkCounts::of(&state.ledger))
@@ -199,4 +208,45 @@ fn work_counts(state: &State) -> Option<WorkCounts> {
 /// A snapshot file as openraft wants it.
 pub fn describe(file: SnapshotFile) -> io::Result<Snapshot> {
     Ok(Snapshot { meta: Head::decode(&file.info().meta)?.meta(), snapshot: file })
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_ledger::{Ledger, Request};
+    use countdown_model::command::{Command, Issue, RequestId, Version};
+    use countdown_model::following::NEWEST;
+    use countdown_model::{DeviceId, GroupId, Hash, Name};
+    use countdown_storage::SimDrive;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_snapshot_that_would_not_load_replaces_none_that_does() -> io::Result<()> {
+        let (by, name) = (DeviceId([1; 32]), "a".parse::<Name>().unwrap());
+        let mut sound = Ledger::found(GroupId([1; 16]), by, name.clone());
+        let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
+        let issue = Issue { to: vec![name.clone()], reads: 9, scope: None, leaves: None };
+        let commands = [
+            Command::Publish { share: name.clone(), version },
+            Command::GrantVersion { share: name.clone(), root: NEWEST, issue },
+            Command::RevokeGrants { share: name, only: None },
+        ];
+        for (position, command) in (1..).zip(commands) {
+            let id = RequestId { floor: 0, nonce: position };
+            sound.command(&Request { position, at_unix_ms: 0, by, id, command }).unwrap();
+        }
+        let roster = Roster { group: sound.group(), members: Vec::new() };
+        let mut state = State::genesis(&roster, sound.clone())?;
+        let (log, _) = Log::open(SimDrive::new(1).mount()).await?;
+        save_if_it_loads(&log, state.clone()).await?;
+
+        // It forgets the version at which the revoked capability stopped, as a bug might make it.
+        state.ledger = sound.rolled_back_to(3).into();
+        state.head.applied = LogId::new_term_index(1, 9);
+        assert!(save_if_it_loads(&log, state.clone()).await.is_err());
+        let installed = log.store.snapshot().expect("the first is there");
+        assert_eq!(load_state(&installed).await?.position(), 0);
+        assert!(load_state(&log.save_state(state).await?).await.is_err(), "it would have loaded");
+        Ok(())
+    }
 }

@@ -37,10 +37,11 @@ impl Log {
 
     /// Notes the trouble, and waits until another try is due.
     pub async fn pause_after_failed_snapshot(&self, error: &io::Error) {
-        let trouble = format!(
-            "it cannot store a snapshot ({error}); make room on its disk or repair it, and it \
-             tries again by itself"
-        );
+        let cure = match error.kind() {
+            ErrorKind::InvalidData => "its ledger fails a check, so take a backup and report this",
+            _ => "make room on its disk or repair it, and it tries again by itself",
+        };
+        let trouble = format!("it cannot store a snapshot ({error}); {cure}");
         let delay = {
             let failure = &mut self.disk.lock().snapshot_failure;
             if failure.is_none() {
