@@ -44,12 +44,14 @@ Those are three runs each of a test build, on a busy machine. The first row is w
 
 If the folder's disk has a clock that is ahead of the home's, a file that was published within that lead is sought only as by the first fix.
 
-**Left:** tmpfs, exFAT and sshfs. And a rename or `chmod` before the first `share` by release 0.8.
+On exFAT and sshfs, other bytes under a path's old size and date are held too, unless another changed or lost path had those bytes, as in a renumbering. The inode takes no part, as those disks number their files anew at each mount. An edit that keeps the date costs a `touch` there.
+
+**Left:** tmpfs, and a rotten file that is also renamed on exFAT or sshfs. And a rename or `chmod` before the first `share` by release 0.8.
 
 ## Why the rest has no fix
 
-On those three disks a write through a mapping, or one that puts the date back, changes the bytes and no stamp. That is all that rot does, and calling both damage was built and failed. Before the first `share` by release 0.8 the inode was not stored.
+On tmpfs an ordinary write through a mapping changes the bytes and no stamp. That is all that rot does, so the question would be asked of every such edit. Before the first `share` by release 0.8 the inode was not stored.
 
 ## Test
 
-`tests/cli/publishing/held_files.rs` has five kinds of change, three moves under `--path`, a watch, and the twins. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` rots a file on tmpfs, and is expected to fail.
+`tests/cli/publishing/held_files.rs` has five kinds of change, three moves under `--path`, a watch, and the twins. `tests/cli/copies/disks.rs` has exFAT. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` rots a file on tmpfs, and is expected to fail.

@@ -524,6 +524,21 @@ fn a_withheld_file_stays_out_under_a_new_name() {
 }
 
 #[test]
+fn what_is_left_out_stays_out_when_a_folder_above_it_is_renamed() {
+    let cluster = with_secrets();
+    shell(&cluster, "cd reel; mkdir -p sh/bids; echo plate > sh/plate; echo secret > sh/bids/a");
+    cluster.admin().ok(&format!("{SHARE} --exclude /sh/bids"));
+    shell(&cluster, "mv reel/sh reel/old");
+    assert!(cluster.admin().refused(2, SHARE).contains("withholds `old/bids`"));
+    let mut watch = cluster.admin().start(WATCH);
+    await_trouble(&cluster, "withholds `old/bids`");
+    assert_eq!(names(&cluster, "old"), "plate");
+    assert!(watch.stop());
+    cluster.admin().ok(&format!("{SHARE} --allow-exposure"));
+    assert_eq!(names(&cluster, "old"), "bids/ plate");
+}
+
+#[test]
 fn so_does_a_copy_of_it() {
     let (cluster, _watch) = watch_with_links();
     shell(&cluster, "cd reel; mkdir latest/bids; echo secret > latest/bids/a");

@@ -1,4 +1,4 @@
-//! Keeps out of a version what a pattern names through a link.
+//! Keeps out of a version what a pattern names through a link, or named before a folder was renamed.
 //!
 //! A plain `share` refuses. A watch withholds whatever is new there, and publishes the rest. It notes
 //! each sighting in its home at once, as the link may move on before anything can be published.
@@ -56,6 +56,11 @@ impl Share {
         }
         for (path, _) in rules.withheld().0.iter().filter(|(_, how)| **how == Withhold::Changes) {
             suspects.entry(path.clone()).or_default();
+        }
+        if !self.is_delivery && (self.watch || !self.allow_exposure) {
+            for path in rules.excludes.escaping_by_rename(draft.changes) {
+                suspects.entry(path).or_default();
+            }
         }
         let places = self.withheld_places(rules);
         let ids = places.iter().filter_map(|it| file_id(it));
@@ -196,8 +201,8 @@ fn file_id(place: &Path) -> Option<FileId> {
 
 fn withholds(paths: &[SharePath]) -> String {
     format!(
-        "withholds {}, which an exclude has named through a link; exclude that, or publish it with \
-         `share --allow-exposure`",
+        "withholds {}, which an exclude has named through a link or before a rename; exclude that, or \
+         publish it with `share --allow-exposure`",
         named(paths)
     )
 }

@@ -14,6 +14,7 @@ mod disks;
 mod excludes;
 mod patterns;
 mod peaks;
+mod renamed_folders;
 mod shared;
 mod sharing;
 mod shrink;

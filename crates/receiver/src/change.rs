@@ -102,7 +102,8 @@ impl Change {
     }
 
     /// Spends a unit, and stages the file that `deletion` is to delete, by giving it a second name. `None` if
-    /// that file differs, either path is not as expected, or the disk makes no such link.
+    /// that file differs, either path is not as expected, a new file would get another group or ACL, or the disk
+    /// makes no such link.
     pub async fn begin_with(&mut self, mut deletion: Self) -> Result<Option<Self>, Stop> {
         let permit = self.sender.writer.permit().await?;
         self.on_disk(move |this| {
@@ -125,6 +126,7 @@ impl Change {
         let (old, new) = (deletion.judge()?, self.judge_at(spot)?);
         if (old.verdict, old.found) != (Verdict::Replace, Found::File(Some(content)))
             || !matches!(new.verdict, Verdict::Create | Verdict::Replace)
+            || old.spot.inheritance()? != new.spot.inheritance()?
         {
             return Ok(false);
         }

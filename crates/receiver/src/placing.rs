@@ -14,7 +14,7 @@ use crate::disowned;
 use crate::hidden::Hidden;
 use crate::notes::{Entry, Intent, Step};
 use crate::renames::{rename_if_free, replace};
-use crate::spot::{Spot, names_in};
+use crate::spot::{Spot, names_in, open};
 use crate::store::Store;
 
 /// False if the owner has put something else at the path since it was judged, or is writing there. That stays,
@@ -60,7 +60,11 @@ pub fn remove_folder(spot: &Spot) -> io::Result<bool> {
         return Ok(true);
     }
     let folder = spot.open()?;
+    let is_closed = folder.metadata()?.mode() & 0o011 != 0o011 || has_acl(&folder);
     for name in names_in(&folder)?.iter().filter(|it| is_a_hidden_name(it)) {
+        if is_closed {
+            make_private(&folder, name);
+        }
         match rename_if_free((folder.as_fd(), name.as_ref()), spot.beside(name)) {
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
@@ -70,6 +74,21 @@ pub fn remove_folder(spot: &Spot) -> io::Result<bool> {
     match spot.remove_folder() {
         Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
         removed => removed.map(|()| true),
+    }
+}
+
+fn has_acl(folder: &File) -> bool {
+    rustix::fs::fgetxattr(folder, "system.posix_acl_access", &mut [0_u8; 0]).is_ok()
+}
+
+/// For a file that leaves a closed folder. One that has been moved to another real name keeps its mode.
+fn make_private(folder: &File, name: &str) {
+    if let Ok(file) = open(folder, name, OFlags::NONBLOCK | OFlags::NOCTTY)
+        && let Ok(status) = file.metadata()
+        && status.nlink() == 1
+        && let Err(error) = rustix::fs::fchmod(&file, Mode::from_raw_mode(status.mode() & 0o700))
+    {
+        tracing::warn!("cannot keep the deleted file `{name}` from other users: {error}");
     }
 }
 

@@ -141,6 +141,14 @@ impl Spot {
             && self.open().is_ok_and(|it| is_open_for_writing(&it) == Some(true))
     }
 
+    /// The group and the ACL that its folder gives to a new file, if any.
+    pub fn inheritance(&self) -> io::Result<(Option<u32>, Vec<u8>)> {
+        let (status, mut acl) = (self.folder.metadata()?, vec![0; 4096]);
+        let length = rustix::fs::fgetxattr(&self.folder, "system.posix_acl_default", &mut acl[..]);
+        acl.truncate(length.unwrap_or(0));
+        Ok(((status.mode() & Mode::SGID.bits() != 0).then(|| status.gid()), acl))
+    }
+
     pub fn has_bytes_of(&self, content: Content) -> io::Result<bool> {
         let found = self.found(|size| size == content.size, &mut None)?;
         Ok(matches!(found, Found::File(Some(Content { hash, .. })) if hash == content.hash))
@@ -255,7 +263,7 @@ pub fn hash_of(file: &File) -> io::Result<Hash> {
     Ok(Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()))
 }
 
-fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
+pub fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     let flags = flags | OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     Ok(rustix::fs::openat(folder, name, flags, Mode::empty())?.into())
 }

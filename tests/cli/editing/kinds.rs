@@ -103,3 +103,41 @@ fn a_link_is_deleted_or_replaced_only_while_it_leads_where_it_did() {
         cluster.path("reel/a/latest").is_symlink() && !cluster.path("reel/a/gone").is_symlink()
     );
 }
+
+#[test]
+fn a_deleted_folders_files_stay_as_closed_as_it_was() {
+    use std::os::unix::fs::PermissionsExt;
+    let cluster = studio(0);
+    crate::true_copies::shell(
+        &cluster,
+        "chmod 644 reel/[ab]/*; chmod 700 reel/a; chmod 755 reel/b",
+    );
+    cluster.share(&["1", "2", "3", "4"].map(|it| (it, 1)));
+    cluster.admin().ok("grant reel --to agent-1 --edit --reads 1k --writes 100");
+    cluster.agent(1).ok("get reel ana --delete");
+    ["ana/a", "ana/b"].iter().for_each(|it| fs::remove_dir_all(cluster.path(it)).unwrap());
+    cluster.agent(1).ok("submit ana --delete");
+    let kept = crate::writes::kept(&cluster.path("reel"), "replaced").into_keys();
+    let mode = |it: &std::path::Path| it.metadata().unwrap().permissions().mode() & 0o777;
+    let mut modes = Vec::from_iter(kept.map(|it| (fs::read_to_string(&it).unwrap(), mode(&it))));
+    modes.sort();
+    assert_eq!(Vec::from_iter(modes.iter().map(|it| it.1)), [0o600, 0o600, 0o644, 0o644]);
+}
+
+#[test]
+fn a_moved_file_is_made_anew_only_in_a_folder_that_gives_it_another_group() {
+    use std::os::unix::fs::MetadataExt;
+    let cluster = studio(0);
+    crate::true_copies::shell(&cluster, "chmod g-s reel/a reel/b; chmod g+s reel/c");
+    cluster.admin().ok("grant reel --to agent-1 --edit --reads 1k --writes 100");
+    cluster.agent(1).ok("get reel ana --delete");
+    let inode = |it: &str| cluster.path(it).metadata().unwrap().ino();
+    let before = ["reel/a/one", "reel/a/two"].map(inode);
+    rename(&cluster, "ana/a/one", "ana/b/moved");
+    rename(&cluster, "ana/a/two", "ana/c/moved");
+    cluster.agent(1).ok("submit ana --delete");
+    assert_eq!(
+        ["reel/b/moved", "reel/c/moved"].map(|it| before.contains(&inode(it))),
+        [true, false]
+    );
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, eventually};
+use crate::common::{Cluster, eventually, write};
 use crate::folder_in_use::names;
 use crate::reverts::{newest, question};
 use crate::true_copies::shell;
@@ -124,6 +124,23 @@ fn a_copy_of_a_file_that_the_share_has_deleted_is_held() {
 }
 
 #[test]
+fn a_template_lets_in_neither_a_new_show_nor_the_folder_that_had_the_name_before() {
+    let cluster = Cluster::new();
+    let admin = cluster.admin();
+    let show = |name: &str, own: usize| {
+        (0..4).for_each(|at| write(cluster.path(format!("{name}/config/{at}")), "template"));
+        (0..own).for_each(|at| write(cluster.path(format!("{name}/{name}/{at}")), name));
+        format!("share {name} --name reel")
+    };
+    let (first, rival, next) = (show("first", 6), show("rival", 6), show("next", 1));
+    admin.ok(&first);
+    assert!(admin.refused(2, &rival).contains("does not look like"));
+    admin.ok("unshare reel --revoke");
+    admin.ok(&next);
+    assert!(admin.refused(2, &first).contains("does not look like"));
+}
+
+#[test]
 fn what_all_shows_have_in_common_does_not_make_another_shows_folder_a_copy() {
     let cluster = mirrored();
     let admin = cluster.admin();
@@ -137,8 +154,8 @@ fn what_all_shows_have_in_common_does_not_make_another_shows_folder_a_copy() {
         admin.ok(&format!("share {show} --name {show}"));
         let slip = format!("share {show}2 --name {show}{option}");
         assert!(admin.refused(2, &slip).contains("--name"), "{show}");
-        // A partial copy with additions passes.
-        shell(&cluster, &format!("cp -a {show}/{show}1 {show}2"));
+        // Half a copy with additions passes.
+        shell(&cluster, &format!("cp -a {show}/{show}[1-{}] {show}2", frames / 2));
         admin.ok(&slip);
     }
 }

@@ -10,7 +10,7 @@ use countdown_model::{GroupId, Refusal, Scope, SharePath};
 
 use super::{Comparison, identity, unreadable};
 use crate::Excludes;
-use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded, State};
+use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded, Sides, State};
 
 /// Whether the record with this `head` was made in another directory, even one that had the same path.
 pub(super) fn is_a_copy(run: &Run, head: &Head) -> bool {
@@ -85,7 +85,7 @@ impl Comparison<'_> {
         if is_a_copy { new } else { Vec::new() }
     }
 
-    /// Whether a new folder has next to none of the share's files, so that `--name` may be a slip. Unless it is
+    /// Whether a new folder lacks most of the share's files, so that `--name` may be a slip. Unless it is
     /// another share's, it may fill an empty share or be told to replace this one.
     pub fn is_a_stranger(&self, run: &Run, excludes: &Excludes) -> bool {
         let files = self.paths.iter().filter(|it| State::content(it.1.newest).is_some());
@@ -102,7 +102,19 @@ impl Comparison<'_> {
         if files.iter().any(tells) {
             files.retain(tells);
         }
-        let enough = if allowed.revert { 1 } else { files.len().div_ceil(10).max(1) };
+        // An `unshare` has ended these, and the name may since have been given to another show.
+        let would_bring_back = |(path, it): (&SharePath, &Sides)| {
+            State::content(it.lapsed()).is_some()
+                && it.newest.is_none()
+                && tells(&path)
+                && run.has(path)
+        };
+        let is_anothers = self.record.has_other_shares() || self.paths.iter().any(would_bring_back);
+        let enough = match allowed.revert {
+            true => 1,
+            false if is_anothers => files.len().max(1),
+            false => files.len().div_ceil(2).max(1),
+        };
         files.iter().filter(|it| run.has(it)).take(enough).count() < enough
     }
 
