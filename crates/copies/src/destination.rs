@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Places};
 use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
@@ -419,7 +419,7 @@ impl Destination {
     }
 
     pub fn refusal(&self, path: &SharePath, error: io::Error) -> Refusal {
-        disk_refusal(&self.shown.join(path.as_str()), &error)
+        disk_refusal(&Places::of(&self.shown).find(path), &error)
     }
 }
 

@@ -40,7 +40,8 @@ pub struct Fetched {
     pub(crate) guard: Guard,
     /// As it was when it was first needed.
     index: OnceLock<HashMap<SharePath, Row>>,
-    pub(crate) keeps_modes: bool,
+    pub keeps_modes: bool,
+    pub(crate) ignores_case: bool,
     pub(crate) neighbours: Neighbours,
 }
 
@@ -105,7 +106,7 @@ impl Fetched {
         };
         let guard = Guard::new(record.clone(), rules, Arc::default()).of_own_work();
         let (places, index, neighbours) = (Places::of(top), OnceLock::new(), Neighbours::default());
-        Self { places, record, guard, index, keeps_modes, neighbours }
+        Self { places, record, guard, index, keeps_modes, ignores_case, neighbours }
     }
 
     /// Of this device's copies of `share`, the one that has had the most of these `files`, if any has had one.
@@ -210,10 +211,13 @@ impl Fetched {
     }
 
     /// `content`, which is at `path`, with the executable bit that it has for the share. A disk that keeps no
-    /// modes cannot change that.
+    /// modes cannot change that. One that also ignores case is from Windows, and makes up the bit of a new file.
     pub fn as_meant(&self, path: &SharePath, content: Content) -> Content {
+        if self.keeps_modes {
+            return content;
+        }
         let was = self.guard.was_executable(self.guard.place(path));
-        let was = was.filter(|_| !self.keeps_modes && self.had_a_file_at(path));
+        let was = if self.had_a_file_at(path) { was } else { self.ignores_case.then_some(false) };
         Content { executable: was.unwrap_or(content.executable), ..content }
     }
 

@@ -18,7 +18,7 @@ use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, openat, statat
 use super::fetched::Fetched;
 use super::index::{Row, Stamp, State};
 use super::item::{Item, ItemKind};
-use super::marks::keeps_modes;
+use super::marks::{Key, keeps_modes};
 
 #[derive(Default)]
 pub struct Survey {
@@ -46,7 +46,9 @@ impl Fetched {
         let index = self.indexed();
         let (mut survey, mut seen) = (Survey::default(), HashSet::new());
         let (items, folders) = items_at(&self.places, within)?;
-        for (item, is_executable) in items {
+        let cases = self.known_cases();
+        for (mut item, is_executable) in items {
+            item.path = self.in_known_case(item.path, &cases)?;
             let path = item.path.path();
             if !seen.insert(self.key(path)) {
                 let why = format!("two names for `{path}` differ only in Unicode form; rename one");
@@ -83,6 +85,35 @@ impl Fetched {
         survey.missing_folders = lost;
         survey.suspects.sort_unstable_by(|one, other| one.path.cmp(&other.path));
         Ok(survey)
+    }
+
+    /// On a disk that ignores case: how the share has each name that the copy knows.
+    fn known_cases(&self) -> HashMap<Key, SharePath> {
+        let rows = self.indexed().iter().filter(|_| self.ignores_case);
+        let files = rows.filter(|(path, row)| row.state != State::Leaving && self.knows(path));
+        let ways = files.flat_map(|it| successors(Some(it.0.clone()), SharePath::parent));
+        BTreeSet::from_iter(ways).into_iter().map(|it| (self.key(&it), it)).collect()
+    }
+
+    /// Such a disk shows no rename that changes only a name's case. So what is in a folder keeps the share's
+    /// name for that, or the share would get two that the disk cannot hold.
+    fn in_known_case(
+        &self,
+        path: Spelled,
+        cases: &HashMap<Key, SharePath>,
+    ) -> Result<Spelled, Refusal> {
+        if cases.is_empty()
+            || self.indexed().get(path.path()).is_some_and(|it| it.state != State::Leaving)
+        {
+            return Ok(path);
+        }
+        path.text().split('/').try_fold(Spelled::default(), |above, name| {
+            let own = above.join(name)?;
+            match cases.get(&self.key(own.path())).filter(|it| it.name() != own.path().name()) {
+                Some(known) => above.join(known.name()),
+                None => Ok(own),
+            }
+        })
     }
 
     fn is_as_it_was(

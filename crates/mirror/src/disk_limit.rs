@@ -171,7 +171,7 @@ pub(crate) fn bytes_to_fetch(objects: &Path, files: &Files) -> u64 {
     let entries = densest_by_hash(files.iter().map(|(_, it)| it));
     let folders =
         HashSet::<_>::from_iter(entries.keys().filter_map(|it| object_path(*it).parent()));
-    let new = folders.iter().filter(|it| !objects.join(it.as_str()).exists()).count() as u64;
+    let new = folders.iter().filter(|name| !objects.join(name.as_str()).exists()).count() as u64;
     entries.into_values().map(bytes).fold(new * BLOCK_BYTES, u64::saturating_add)
 }
 

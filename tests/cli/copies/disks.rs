@@ -47,6 +47,29 @@ fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
 }
 
 #[test]
+fn a_submit_from_exfat_splits_no_folder_by_case_and_changes_no_mode() {
+    let cluster = Cluster::new();
+    crate::true_copies::shell(
+        &cluster,
+        "mkdir -p reel/Tex; cd reel; seq 1 > Tex/wood; seq 2 > tool; seq 3 > plate; chmod +x tool",
+    );
+    for line in [
+        "share reel --name reel",
+        "receive reel",
+        "grant reel --to agent-1 --edit --reads 99 --writes 99",
+    ] {
+        cluster.admin().ok(line);
+    }
+    let script = r#""$@" get reel out/copy --delete >&2
+        (cd out/copy; mv Tex between; mv between tex; seq 4 > tex/stone; seq 5 > tex/wood; mv tool tool2; mv plate plate2)
+        "$@" submit out/copy --delete >&2; seq 6 > out/copy/tool2; "$@" submit out/copy >&2
+        "$@" get reel out/copy --delete >&2; "$@" submit out/copy >&2
+        (cd reel; find * -type f ! -name '.*' -printf '%p %M\n' | sed -E 's/ ...(.).*/ \1/' | LC_ALL=C sort; wc -l < Tex/wood)"#;
+    let expected = "Tex/stone -\nTex/wood -\nplate2 -\ntool2 x\n5\n";
+    on_exfat(&cluster, script).inspect(|said| assert_eq!(said, expected));
+}
+
+#[test]
 fn other_bytes_under_the_same_size_and_date_on_exfat_are_held_unless_they_were_moved_there() {
     let cluster = Cluster::new();
     let script = format!(

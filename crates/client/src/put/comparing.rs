@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use countdown_content::{RECORD_FOLDER, map_on_all_cores};
 use countdown_copies::{Fetched, Item, ItemKind, Standing, Survey};
-use countdown_model::delivery::{Action, Base, Replace, Spelled, require_writable};
+use countdown_model::delivery::{Action, Base, Content, Replace, Spelled, require_writable};
 use countdown_model::words::some_of;
 use countdown_model::{Refusal, Scope, SharePath};
 use countdown_publishing::Record;
@@ -130,7 +130,12 @@ pub fn compare(
         Some(Change { may_revert: shared.is_none(), ..deletion })
     };
     let deletions = Vec::from_iter(missing.iter().filter_map(deletion));
-    find_renames(&mut changes, &deletions);
+    find_renames(&mut changes, &deletions, copy.keeps_modes);
+    let moved = changes.iter().filter(|it| it.moved_from.is_some());
+    let moved = HashMap::<_, _>::from_iter(moved.map(|it| (it.path.path().clone(), it.action)));
+    for (item, change) in &mut hashed {
+        change.action = moved.get(item.path.path()).copied().unwrap_or(change.action);
+    }
     if !may_revert {
         require_no_backup(copy, &changes, &missing, &equal)?;
     }
@@ -150,16 +155,21 @@ pub fn compare(
     Ok(Compared { changes, hashed, foreign })
 }
 
-fn find_renames(changes: &mut [Change], deletions: &[Change]) {
+/// On a disk that keeps no modes, a renamed file has the executable bit of its old name.
+fn find_renames(changes: &mut [Change], deletions: &[Change], keeps_modes: bool) {
     let mut gone = HashMap::<_, Vec<_>>::new();
     for Change { path, replace, .. } in deletions.iter().rev() {
         if let Replace::Was(base) = replace {
-            gone.entry(base.hash_start).or_default().push(path.path());
+            gone.entry(base.hash_start).or_default().push((path.path(), base.executable));
         }
     }
     for change in changes.iter_mut().filter(|it| it.replace == Replace::Nothing) {
         let Some(content) = change.action.content().filter(|it| it.size > 0) else { continue };
-        change.moved_from = gone.get_mut(&Base::of(content).hash_start).and_then(Vec::pop).cloned();
+        let (from, was) = gone.get_mut(&Base::of(content).hash_start).and_then(Vec::pop).unzip();
+        change.moved_from = from.cloned();
+        if let Some(executable) = was.flatten().filter(|_| !keeps_modes) {
+            change.action = Action::Write(Content { executable, ..content });
+        }
     }
 }
 
