@@ -28,10 +28,13 @@ pub fn runtime(is_one_reader: bool, serves_shares: bool) -> Result<Runtime> {
     if is_one_reader && has_many_cores && std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
         builder.worker_threads(READERS_WORKERS);
     }
-    if let Some(runtime) = builder.build().ok().filter(|_| can_start(SPARE_THREADS)) {
-        return Ok(runtime);
-    }
-    Ok(builder.worker_threads(1).build()?)
+    let runtime = match builder.build().ok().filter(|_| can_start(SPARE_THREADS)) {
+        Some(runtime) => runtime,
+        None => builder.worker_threads(1).build()?,
+    };
+    // The pool panics if it has no thread and can start none, so it gets one before others take them all.
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 fn can_start(threads: usize) -> bool {
