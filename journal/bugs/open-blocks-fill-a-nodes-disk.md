@@ -18,7 +18,7 @@ A reader keeps a paid block's file open, so that it can free the memory. A sweep
 
 The device's readers divide an eighth of the free space for the blocks that they keep open. Beyond its part, a reader keeps a block in memory, within its usual limit. So no block is paid for more often.
 
-We first gave them half of the free space, as the cache has. But the open blocks are the oldest, which a sweep deletes first, so the two add up: 666 of 1,129 MiB.
+We first gave them half of the free space, as the cache has. But the open blocks are the oldest, which a sweep deletes first, so the two add up: 666 of 1,129 MiB. With an eighth, one run on crowded cores still peaked at 555, and all jobs wrote their frames.
 
 Not built: a sweep that spares open blocks would let one idle mount end all sharing. To close a block that has lost its name would charge its reader again.
 
