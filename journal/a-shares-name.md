@@ -12,7 +12,7 @@ Every command took a hexadecimal id. `mount show` was refused even to the show's
 | Each command loops over the capabilities | Easy for `get`. The mount and the gateway would each need their own merging, and two loops could see two versions |
 | **One handle in the client** | Chosen. `get`, `ls`, `cat`, `mount`, `run` and `gateway` did not change |
 
-A *joint* handle keeps a fixed handle of each part in its own version. A path's route, cached entry and unit belong to the first part that covers it. Only the folders above are merged, and each part pays for its own listing of those. An ordinary read pays for this with a few tests of an empty list.
+A *joint* handle keeps a fixed handle of each part in its own version. A path's route, cached entry and unit belong to the first part that covers it. Only the folders above are merged, and each part pays for its own listing of those. An ordinary read pays for this with a few tests of an empty list. The handle at first had one part's id, which was [a mistake](each-part-for-itself.md).
 
 The handle ends when any part does. The block cache and the kernel's cache do not know whose bytes they have, so going on would serve a revoked part from them. Mounting again shows the rest.
 

@@ -7,9 +7,9 @@ use countdown_client::{Capability, Client, Meant};
 use countdown_model::command::Issue;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::COUNT;
-use countdown_model::query::CapView;
+use countdown_model::query::{CapState, CapView};
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, Name, Refusal, Scope};
+use countdown_model::{CapId, Name, Refusal, Scope, SharePath};
 use tokio::sync::Mutex;
 
 use crate::output::{Output, brief, counted};
@@ -44,6 +44,24 @@ impl Naming<'_> {
         text: &str,
         paths: Option<&Scope>,
     ) -> Result<Capability, Refusal> {
+        let is_needed = |it: &CapView| paths.is_none_or(|paths| it.terms.scope.meets(paths));
+        self.reader_among(text, is_needed).await
+    }
+
+    /// For a command that starts at `path`, and follows links. A pinned capability that is used up
+    /// stops it only if it has some of that path.
+    pub async fn reader_at(&self, text: &str, path: &SharePath) -> Result<Capability, Refusal> {
+        let is_needed = |it: &CapView| {
+            it.follows || it.state != CapState::Exhausted || it.terms.scope.reveals(path)
+        };
+        self.reader_among(text, is_needed).await
+    }
+
+    async fn reader_among(
+        &self,
+        text: &str,
+        is_needed: impl Fn(&CapView) -> bool + Copy,
+    ) -> Result<Capability, Refusal> {
         let mut held = match self.client.meant_by(text, false).await? {
             Meant::Id(id) => return Ok(self.client.capability(id)),
             Meant::Owned(share) => {
@@ -51,7 +69,6 @@ impl Naming<'_> {
             }
             Meant::Held(held) => held,
         };
-        let is_needed = |it: &CapView| paths.is_none_or(|paths| it.terms.scope.meets(paths));
         if held.iter().any(is_needed) {
             held.retain(is_needed);
         }
@@ -152,7 +169,8 @@ fn in_doubt(caps: &[CapView], why: &str) -> Refusal {
             None if cap.follows => ", follows".into(),
             None => format!(", version {:.16}", cap.terms.root),
         };
-        format!("\n  {}  {}{version}", cap.id, brief(&cap.terms.scope))
+        let state = if cap.state == CapState::Exhausted { ", used up" } else { "" };
+        format!("\n  {}  {}{version}{state}", cap.id, brief(&cap.terms.scope))
     };
     Refusal::BadInput(format!(
         "this device has {} of `{}`, {why}; name one by its id:{}",

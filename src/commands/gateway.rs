@@ -4,9 +4,9 @@ use std::env;
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
-use countdown_client::BlockReader;
+use countdown_client::{BlockReader, Capability};
 use countdown_model::Refusal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::purge_cache;
 use crate::context::Context;
@@ -88,13 +88,19 @@ impl Gateway {
     pub async fn run(self, context: &Context) -> Result<()> {
         let lifetime = Lifetime::begin(&context.home)?;
         let blocks = self.reading.start(context, &self.cap).await?;
+        let capability = blocks.capability().clone();
         let gateway = countdown_gateway::Gateway::bind(blocks, self.listen).map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", self.listen))
         })?;
         let parts = context.home.path().join(PARTS);
-        let gateway = gateway.allow_other(self.allow_other).record_parts_in(parts);
-        let url = gateway.base_url();
-        context.out.result(&json!({"url": url}), url)?;
+        let mut gateway = gateway.allow_other(self.allow_other).record_parts_in(parts);
+        let mut value = json!({"url": gateway.base_url()});
+        let prefix = self.cap.to_ascii_lowercase();
+        if !capability.ids().iter().any(|id| id.to_string().starts_with(&prefix)) {
+            value["view"] = view_of(&capability).await?;
+            gateway = gateway.by_name(context.client()?, self.cap);
+        }
+        context.out.result(&value, gateway.base_url())?;
         // After the URL, which must be the first line also where both outputs go to one pipe.
         let host = self.listen.ip();
         if let Some(variable) = proxy_for(host) {
@@ -109,6 +115,15 @@ impl Gateway {
             served = gateway.serve() => Ok(served?),
         }
     }
+}
+
+/// What a share's name stands for, so that the Python package can compare one gateway with the next.
+async fn view_of(capability: &Capability) -> Result<Value> {
+    let terms = capability.terms().await?;
+    let paths = Vec::from_iter(terms.scope.paths().iter().map(|it| it.as_str()));
+    let frames = terms.scope.frames().iter().map(|it| json!([it.folder.as_str(), it.to_string()]));
+    let pinned = (!capability.follows().await?).then_some(terms.root);
+    Ok(json!({"paths": paths, "frames": Vec::from_iter(frames), "pinned": pinned}))
 }
 
 /// The variable that would have common tools reach `host` through a proxy. ffmpeg and wget read

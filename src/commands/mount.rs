@@ -67,7 +67,10 @@ impl Mount {
             rustix::process::umask(Mode::RWXG | Mode::RWXO);
         }
         let blocks = self.reading.start(context, &self.cap).await?;
-        let id = blocks.capability().id();
+        let id = match blocks.capability().ids()[..] {
+            [only] => only.to_string(),
+            _ => self.cap.clone(),
+        };
         let point = MountPoint::prepare(&self.dir).map_err(failed("mount on", &self.dir))?;
         let readers = if self.allow_other { Readers::Everyone } else { Readers::Owner };
         // It outlasts a restore, as a job would take an empty folder for one with no files.
@@ -155,11 +158,10 @@ pub(super) async fn start(
     readers: Readers,
 ) -> Result<countdown_mount::Mount> {
     // No capability outlasts a restore, and the old grantors cannot say so.
-    let (restore, status) =
-        (move_to_another_group(&context.home), blocks.capability().leaf_status().clone());
+    let (restore, capability) = (move_to_another_group(&context.home), blocks.capability().clone());
     tokio::spawn(async move {
         restore.await;
-        status.learn_ended();
+        capability.access().learn_ended();
     });
     let mount = countdown_mount::Mount::new(blocks, point, readers, &records(context)).await;
     mount.map_err(|error| match (error.kind(), error.raw_os_error()) {

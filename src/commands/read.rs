@@ -48,8 +48,8 @@ pub struct Cat {
 
 impl Ls {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (capability, path) =
-            (context.capability(&self.cap).await?, self.path.unwrap_or_default());
+        let (client, path) = (context.client()?, self.path.unwrap_or_default());
+        let capability = context.naming(&client).reader_at(&self.cap, &path).await?;
         let entries = match capability.list_through_links(&path).await? {
             Listed::Folder { entries, .. } => entries,
             other => [Entry {
@@ -73,7 +73,8 @@ impl Ls {
 
 impl Cat {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let capability = context.capability(&self.cap).await?;
+        let client = context.client()?;
+        let capability = context.naming(&client).reader_at(&self.cap, &self.path).await?;
         let mut pieces = capability.stream(self.path, self.offset, self.length.unwrap_or(u64::MAX));
         while let Some(piece) = pieces.try_next().await? {
             block_in_place(|| Stream::Results.write_now(&piece)).map_err(Unwritten)?;

@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
+use crate::disk_cache::DiskCache;
 use crate::earlier_listings::EarlierListings;
-use crate::following::VersionFeed;
+use crate::following::{VersionFeed, confirm_standing};
 use crate::handles::Handles;
-use crate::joint::{self, Joint};
+use crate::joint::Payers;
 use crate::listing::Listings;
 use crate::newest::Opened;
 use crate::peers::{Payer, Pool, Request};
@@ -36,6 +37,9 @@ const MAX_PATHS: usize = 4_096;
 ///
 /// No refusal is remembered, so a read that follows a top-up just works. If the capability follows
 /// its share, each call reads the newest version, unless the handle is [fixed](Self::fixed).
+///
+/// A handle from [`crate::Client::together`] reads under several. It has no id and no leaf, so
+/// [`Self::id`] and [`Self::leaf_status`] panic on it. Use [`Self::ids`] and [`Self::access`].
 #[derive(Clone)]
 pub struct Capability {
     shared: Arc<Shared>,
@@ -44,7 +48,7 @@ pub struct Capability {
     /// The peer that its reads ask first, whatever the others would take.
     pub(crate) first_peer: Option<PeerId>,
     /// Shared by clones, except that each download has its own.
-    _stay: Arc<Stay>,
+    _stays: Arc<[Arc<Stay>]>,
     tag: u64,
     uses_earlier_listings: bool,
     pub(crate) alongside: Option<Arc<dyn crate::Alongside>>,
@@ -56,20 +60,31 @@ pub struct Capability {
 }
 
 struct Shared {
-    id: CapId,
+    under: Under,
     group: Group,
     pool: Arc<Pool>,
-    route_cache: Arc<RouteCache>,
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
+    /// Set by the first routes. `None` if the capability is pinned.
+    feed: OnceLock<Option<VersionFeed>>,
+}
+
+/// What a handle reads under.
+enum Under {
+    One(Single),
+    /// The moving handles of a [joint](crate::joint) handle's parts.
+    Several(Vec<Capability>, Arc<Payers>),
+}
+
+/// What only one capability can have.
+struct Single {
+    id: CapId,
+    route_cache: Arc<RouteCache>,
     /// Those that its client keeps.
     handles: Weak<Handles<Capability>>,
     leaf_status: LeafStatus,
     /// Set if this device is a mirror that fetches for the holder.
     leaves: Option<Arc<dyn Payer>>,
-    /// Set by the first routes. `None` if the capability is pinned.
-    feed: OnceLock<Option<VersionFeed>>,
-    joint: OnceLock<Joint<Capability>>,
 }
 
 /// What is remembered of one version.
@@ -98,19 +113,22 @@ pub(crate) struct Known {
     pub carried_to: Option<u64>,
 }
 
-impl View {
-    fn new(
-        id: CapId,
-        named: Option<Named>,
-        cache_dir: Option<&Path>,
-        parts: Vec<Capability>,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+impl Shared {
+    fn new_view(&self, named: Option<Named>) -> Arc<View> {
+        let (disk_cache, parts) = match &self.under {
+            Under::One(it) => {
+                (self.cache_dir.as_deref().map(|folder| DiskCache::new(folder, it.id)), Vec::new())
+            }
+            Under::Several(parts, _) => {
+                (None, parts.iter().map(|part| part.viewing(part.new_view(named))).collect())
+            }
+        };
+        Arc::new(View {
             parts,
             named,
             paths: Mutex::new(lru()),
             granted_folders: Mutex::new(lru()),
-            listings: Listings::new(id, cache_dir),
+            listings: Listings::new(disk_cache),
         })
     }
 }
@@ -131,27 +149,38 @@ impl Capability {
             None => (Reader::Holder, Manner::Prompt),
         };
         let route_cache = RouteCache::new(id, reader, group.clone(), pool.clone());
-        let _stay = route_cache.stay();
-        let shared = Arc::new(Shared {
-            id,
-            leaves,
-            route_cache,
-            leaf_status: LeafStatus::new(Subject::Capability(id), group.clone(), pool.clone()),
-            group,
-            pool,
-            cache_dir: cache_dir.map(Path::to_owned),
-            opened,
-            handles,
-            feed: OnceLock::new(),
-            joint: OnceLock::new(),
-        });
-        let view = View::new(id, None, cache_dir, Vec::new());
+        let stays = [route_cache.stay()].into();
+        let leaf_status = LeafStatus::new(Subject::Capability(id), group.clone(), pool.clone());
+        let under = Under::One(Single { id, route_cache, handles, leaf_status, leaves });
+        let (cache_dir, feed) = (cache_dir.map(Path::to_owned), OnceLock::new());
+        Self::of(Shared { under, group, pool, cache_dir, opened, feed }, manner, stays)
+    }
+
+    /// A [joint](crate::joint) handle. `None` unless all the parts are known to follow.
+    pub(crate) fn joining(parts: Vec<Self>, payers: Payers) -> Option<Self> {
+        let first = parts.first().filter(|_| parts.iter().all(|it| it.feed().is_some()))?;
+        let Shared { group, pool, cache_dir, opened, .. } = &*first.shared;
+        // Each part is told of the same versions.
+        let versions = first.feed()?.versions.clone();
+        let feed = VersionFeed::new(versions, group, cache_dir.as_deref(), opened.clone());
+        let shared = Shared {
+            group: group.clone(),
+            pool: pool.clone(),
+            cache_dir: cache_dir.clone(),
+            opened: opened.clone(),
+            feed: OnceLock::from(Some(feed)),
+            under: Under::Several(parts, Arc::new(payers)),
+        };
+        Some(Self::of(shared, Manner::Prompt, Arc::default()))
+    }
+
+    fn of(shared: Shared, manner: Manner, _stays: Arc<[Arc<Stay>]>) -> Self {
         Self {
-            shared,
-            view,
+            view: shared.new_view(None),
+            shared: Arc::new(shared),
             manner,
             first_peer: None,
-            _stay,
+            _stays,
             tag: 0,
             uses_earlier_listings: true,
             alongside: None,
@@ -163,7 +192,25 @@ impl Capability {
 
     /// The capability's public id.
     pub fn id(&self) -> CapId {
-        self.shared.id
+        self.single().id
+    }
+
+    /// The id of each capability that it reads under.
+    pub fn ids(&self) -> Vec<CapId> {
+        self.each().iter().map(Self::id).collect()
+    }
+
+    /// Whether both read under the same capabilities.
+    pub(crate) fn has_same_ids(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared) || self.ids() == other.ids()
+    }
+
+    /// No part may be taken for the whole, so a joint handle must never come here.
+    fn single(&self) -> &Single {
+        match &self.shared.under {
+            Under::One(single) => single,
+            Under::Several(..) => panic!("a handle of several capabilities has no id or leaf"),
+        }
     }
 
     /// What peers know it by. That differs from the id if a team holds the capability, and a
@@ -186,12 +233,16 @@ impl Capability {
 
     /// How much to keep in flight to fill the link.
     pub fn depth(&self) -> Depth {
-        self.pool().with(|scheduler, _| scheduler.depth(self.leaf()))
+        let depth = |part: &Self| self.pool().with(|scheduler, _| scheduler.depth(part.leaf()));
+        self.each().iter().map(depth).max_by_key(|it| it.bytes).expect("it has a capability")
     }
 
     /// Allows up to `units` to be spent on asking a quicker copy for blocks that trickle.
     pub fn set_spare_units(&self, units: u64) {
-        self.route_cache().windows.divide_spare_units(self.leaf(), Some(units));
+        let each = units / self.each().len() as u64;
+        for part in self.each() {
+            part.route_cache().windows.divide_spare_units(part.leaf(), Some(each));
+        }
     }
 
     /// A handle whose downloads share their bytes with a mirror's fetches for its readers.
@@ -206,14 +257,23 @@ impl Capability {
 
     /// The capability as the group has it now. Free.
     pub async fn status(&self) -> Result<CapView, Refusal> {
-        let view = queries::show(&self.shared.group, self.id()).await?;
-        Ok(CapView { terms: self.with_joint_scope(view.terms), ..view })
+        self.require_single()?;
+        queries::show(&self.shared.group, self.id()).await
+    }
+
+    pub(crate) fn require_single(&self) -> Result<(), Refusal> {
+        match self.payers() {
+            Some(_) => Err(Refusal::BadInput("name one capability by its id".into())),
+            None => Ok(()),
+        }
     }
 
     /// The version and the paths that the capability is for. Free, and cached.
     pub async fn terms(&self) -> Result<Terms, Refusal> {
         let terms = self.route(&SharePath::root()).await?.table.terms().clone();
-        Ok(self.with_joint_scope(Terms { root: self.fixed_now().root(&terms), ..terms }))
+        let root = self.fixed_now().root(&terms);
+        let scope = self.payers().map_or(terms.scope, |it| it.scope.clone());
+        Ok(Terms { root, scope, ..terms })
     }
 
     /// When its version was published. Each version of a share is at least 2 s later than the one
@@ -226,26 +286,28 @@ impl Capability {
 
     /// The running peers that are appointed to `path`, in the order that reads try them. Free.
     pub async fn mirrors(&self, path: &SharePath) -> Result<Vec<Mirror>, Refusal> {
-        let route = self.route(path).await?;
-        let route = self.with_copies(route, path, Instant::now() + PROGRESS_LIMIT).await?;
+        let payer = self.payer(path);
+        let route = payer.route(path).await?;
+        let route = payer.with_copies(route, path, Instant::now() + PROGRESS_LIMIT).await?;
         Ok(route.table.mirrors_of(path))
     }
 
     /// Tells the peer that will serve `path` to expect about this many reads, so that it connects
     /// and fetches units before the first. Free, and only a hint.
     pub async fn announce(&self, path: &SharePath, reads: u8) -> Result<(), Refusal> {
-        let route = self.route(path).await?;
+        let payer = self.payer(path);
+        let route = payer.route(path).await?;
         self.pool().with(|scheduler, now| {
             let peer = route.peers().find(|it| scheduler.standing(*it, now) == Standing::Ready);
-            scheduler.announce(peer.ok_or(Refusal::NoPeer)?, self.leaf(), reads, now);
+            scheduler.announce(peer.ok_or(Refusal::NoPeer)?, payer.leaf(), reads, now);
             Ok(())
         })
     }
 
     /// A patient handle whose reads use several peers. Those are released when its last clone is dropped.
     pub(crate) fn for_download(&self) -> Self {
-        let _stay = self.route_cache().stay();
-        Self { manner: Manner::Download, _stay, ..self.clone() }
+        let _stays = self.each().iter().map(|it| it.route_cache().stay()).collect();
+        Self { manner: Manner::Download, _stays, ..self.clone() }
     }
 
     pub(crate) fn starting_at(&self, first_peer: Option<PeerId>) -> Self {
@@ -254,7 +316,7 @@ impl Capability {
 
     /// Whether this device may still read under the capability.
     pub fn leaf_status(&self) -> &LeafStatus {
-        &self.shared.leaf_status
+        &self.single().leaf_status
     }
 
     /// A handle that pays for each listing, also if an earlier version's was the same. Its listings
@@ -267,12 +329,14 @@ impl Capability {
         self.uses_earlier_listings
     }
 
+    /// A joint handle has none. Its parts do.
     pub(crate) fn earlier_listings(&self) -> Option<&EarlierListings> {
-        self.feed().filter(|_| self.uses_earlier_listings).map(|feed| &feed.listings)
+        let has_any = self.uses_earlier_listings && self.payers().is_none();
+        self.feed().filter(|_| has_any).map(|feed| &feed.listings)
     }
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
-        let payer = self.shared.leaves.as_ref().map(Arc::downgrade);
+        let payer = self.single().leaves.as_ref().map(Arc::downgrade);
         let spread = self.pace.as_ref().and_then(|it| it.spread());
         Request {
             cap: self.leaf(),
@@ -303,48 +367,22 @@ impl Capability {
     }
 
     pub(crate) fn new_view(&self, named: Option<Named>) -> Arc<View> {
-        let parts = self.shared.joint.get().into_iter().flat_map(|it| &it.parts);
-        let parts = parts.map(|(_, part)| part.viewing(part.new_view(named))).collect();
-        View::new(self.id(), named, self.shared.cache_dir.as_deref(), parts)
+        self.shared.new_view(named)
     }
 
-    /// Makes this handle, which must be unused, a joint one.
-    pub(crate) fn joining(self, joint: Joint<Self>) -> Self {
-        self.shared.joint.get_or_init(|| joint);
-        self.viewing(self.new_view(None))
+    /// A handle of each of its capabilities, in this version. An ordinary handle gives itself.
+    pub(crate) fn each(&self) -> &[Self] {
+        if self.view.parts.is_empty() { std::slice::from_ref(self) } else { &self.view.parts }
     }
 
-    /// None for an ordinary handle.
-    pub(crate) fn parts(&self) -> impl Iterator<Item = (&Scope, &Self)> {
-        let scopes = self.shared.joint.get().into_iter().flat_map(|it| &it.parts).map(|it| &it.0);
-        scopes.zip(&self.view.parts)
-    }
-
-    /// The part that has `path`, as the view holds it. `None` for an ordinary handle.
-    pub(crate) fn covering(&self, path: &SharePath) -> Option<&Self> {
-        joint::covering(self.parts(), path)
-    }
-
-    /// The part that asks peers about `path`.
-    pub(crate) fn part_for(&self, path: &SharePath) -> Option<&Self> {
-        self.covering(path).or_else(|| self.parts().find(|it| it.0.reveals(path)).map(|it| it.1))
-    }
-
-    pub(crate) fn is_joint(&self) -> bool {
-        !self.view.parts.is_empty()
+    /// Only a joint handle has any.
+    pub(crate) fn payers(&self) -> Option<&Arc<Payers>> {
+        if let Under::Several(_, payers) = &self.shared.under { Some(payers) } else { None }
     }
 
     /// This capability and version, with all else as `other` has it.
     pub(crate) fn in_manner_of(&self, other: &Self) -> Self {
-        let Self { shared, view, _stay, .. } = self.clone();
-        Self { shared, view, _stay, ..other.clone() }
-    }
-
-    fn with_joint_scope(&self, terms: Terms) -> Terms {
-        match self.shared.joint.get() {
-            Some(joint) => Terms { scope: joint.scope.clone(), ..terms },
-            None => terms,
-        }
+        Self { shared: self.shared.clone(), view: self.view.clone(), ..other.clone() }
     }
 
     pub(crate) fn viewing(&self, view: Arc<View>) -> Self {
@@ -352,7 +390,7 @@ impl Capability {
     }
 
     pub(crate) fn known(&self, path: &SharePath) -> Known {
-        self.keeper_of(path).view.paths.lock().get(path).cloned().unwrap_or_default()
+        self.view.paths.lock().get(path).cloned().unwrap_or_default()
     }
 
     pub(crate) fn remember_entry(&self, path: &SharePath, entry: FileEntry) {
@@ -432,15 +470,16 @@ impl Capability {
         if Rights::of(table.terms().root).is_some() {
             return Err(writing::only_writes());
         }
-        match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
+        match (table.named().filter(|_| self.single().leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
-                let versions = self.subscribe(named, table.is_revoked())?;
+                let versions = Arc::new(self.subscribe(named, table.is_revoked())?);
                 let Shared { feed, group, cache_dir, opened, .. } = &*self.shared;
                 let (cache_dir, opened) = (cache_dir.as_deref(), opened.clone());
                 let status = self.leaf_status().clone();
                 feed.get_or_init(|| {
-                    Some(VersionFeed::new(versions, status, group, cache_dir, opened))
+                    tokio::spawn(confirm_standing(status, Arc::downgrade(&versions)));
+                    Some(VersionFeed::new(versions, group, cache_dir, opened))
                 });
             }
             (None, _) => _ = self.shared.feed.get_or_init(|| None),
@@ -456,7 +495,7 @@ impl Capability {
 
     /// Only the handles that callers hold count against the limit on following capabilities.
     fn subscribe(&self, named: Named, is_revoked: bool) -> Result<Subscription, Refusal> {
-        let Shared { id, group, handles, .. } = &*self.shared;
+        let (Single { id, handles, .. }, group) = (self.single(), self.group());
         let follows = |it: &Self| it.feed().is_some();
         loop {
             match group.follow(*id, named, is_revoked) {
@@ -506,7 +545,7 @@ impl Capability {
     }
 
     pub(crate) fn route_cache(&self) -> &Arc<RouteCache> {
-        &self.shared.route_cache
+        &self.single().route_cache
     }
 
     pub(crate) fn listings(&self) -> &Listings {
@@ -514,20 +553,15 @@ impl Capability {
     }
 
     pub(crate) async fn route(&self, path: &SharePath) -> Result<Arc<Route>, Refusal> {
-        match self.known(path).route.filter(|route| !route.table.is_replaced()) {
+        let payer = self.payer(path);
+        match payer.known(path).route.filter(|route| !route.table.is_replaced()) {
             Some(route) => Ok(route),
-            None => self.keeper_of(path).route_by(path, Instant::now() + PROGRESS_LIMIT).await,
+            None => payer.route_by(path, Instant::now() + PROGRESS_LIMIT).await,
         }
     }
 
-    /// The handle that has the route to `path`, and remembers what is there.
-    fn keeper_of(&self, path: &SharePath) -> &Self {
-        // The route to the top also tells a joint handle its versions.
-        if self.is_joint() && !path.is_root() { self.part_for(path).unwrap_or(self) } else { self }
-    }
-
     fn update(&self, path: &SharePath, change: impl FnOnce(&mut Known)) {
-        let mut paths = self.keeper_of(path).view.paths.lock();
+        let mut paths = self.view.paths.lock();
         change(paths.get_or_insert_mut_ref(path, Known::default));
         trim(&mut paths, MAX_PATHS);
     }

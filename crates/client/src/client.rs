@@ -11,12 +11,11 @@ use countdown_model::{CapId, Hash, Name, Refusal};
 use countdown_wire::{Group, Home, Network, again_if_paused};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::fetcher::Leaves;
 use crate::handles::Handles;
-use crate::joint::Joint;
+use crate::joint::Payers;
 use crate::newest::Opened;
 use crate::peers::Pool;
 use crate::status::{LeafStatus, Subject};
@@ -148,39 +147,20 @@ impl Client {
         })
     }
 
-    /// One handle for several capabilities that follow the same share. It shows all their paths, and the
-    /// first that has a path pays for it. It ends when any of them does. Free.
+    /// One handle for several capabilities that follow the same share. It shows all their paths, and
+    /// the first that has a path and a unit pays for it. Its caches end when any of them does. Free.
     pub async fn together(&self, ids: &[CapId]) -> Result<Capability, Refusal> {
-        // A cache sizes what it may waste by one count, so that should be the smallest.
-        let last = match ids {
+        match ids {
             [] => return Err(Refusal::BadInput("name at least one capability".into())),
             [only] => return Ok(self.capability(*only)),
-            [.., last] => *last,
-        };
-        let open = async |part: Capability| Ok::<_, Refusal>((part.terms().await?, part));
-        let parts = try_join_all(ids.iter().map(|id| open(self.capability(*id)))).await?;
-        if parts.iter().any(|(terms, part)| part.is_pinned() || terms.share != parts[0].0.share) {
-            return Err(Refusal::BadInput("they must all follow the same share".into()));
+            _ => {}
         }
-        let Inner { group, pool, cache_dir, opened, .. } = &*self.0;
-        let (group, pool, opened) = (group.clone(), pool.clone(), opened.clone());
-        let whole =
-            Capability::new(last, group, pool, cache_dir.as_deref(), opened, Weak::new(), None);
-        // A cache cannot tell whose bytes it has, so the whole ends with any of the parts.
-        let mut watchers = JoinSet::new();
-        for (_, part) in &parts {
-            let (part, status) = (part.clone(), whole.leaf_status().clone());
-            watchers.spawn(async move {
-                let announced = async { part.feed()?.versions.after(u64::MAX).await.err() };
-                tokio::select! {
-                    () = part.leaf_status().revoked() => {}
-                    Some(_) = announced => {}
-                }
-                status.learn_ended();
-            });
-        }
-        let parts = parts.into_iter().map(|(terms, part)| (terms.scope, part)).collect();
-        Ok(whole.joining(Joint::new(parts, watchers)?))
+        let parts = Vec::from_iter(ids.iter().map(|id| self.capability(*id)));
+        let terms = try_join_all(parts.iter().map(Capability::terms)).await?;
+        let is_one_share = terms.iter().all(|it| it.share == terms[0].share);
+        let payers = Payers::new(terms.into_iter().map(|it| it.scope).collect())?;
+        let joint = Capability::joining(parts, payers).filter(|_| is_one_share);
+        joint.ok_or_else(|| Refusal::BadInput("they must all follow the same share".into()))
     }
 
     /// Whether the link whose secret has this hash is live, and which capability it stands for.

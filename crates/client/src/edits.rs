@@ -52,7 +52,7 @@ impl Capability {
         if !self.follows().await? {
             return Ok(false);
         }
-        let all = self.parts().map(|it| it.1).chain([self]);
+        let all = self.each().iter();
         let views = try_join_all(all.map(|it| it.leaf_status().known())).await?;
         Ok(views.iter().any(|it| it.other_half.is_some()))
     }

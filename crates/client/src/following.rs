@@ -14,7 +14,7 @@ use countdown_model::limits::FOLLOWED_VERSIONS;
 use countdown_model::query::Breadth;
 use countdown_model::{GroupId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -43,8 +43,7 @@ pub(crate) struct VersionFeed {
 
 impl VersionFeed {
     pub fn new(
-        versions: Subscription,
-        status: LeafStatus,
+        versions: Arc<Subscription>,
         group: &Group,
         cache_dir: Option<&Path>,
         opened: Arc<Opened>,
@@ -52,8 +51,6 @@ impl VersionFeed {
         let open = |dir| NewestUsed::open(dir, group.roster().group, versions.newest().share);
         let device = cache_dir.map(open);
         let (view, listings, awaited) = Default::default();
-        let versions = Arc::new(versions);
-        tokio::spawn(confirm_standing(status, Arc::downgrade(&versions)));
         Self { versions, view, listings, awaited, device, opened, group: group.roster().group }
     }
 
@@ -85,7 +82,7 @@ impl VersionFeed {
 
 /// Silence is not news: the grantor that should announce versions and the revocation may be behind, or
 /// gone. Only one that has caught up with a majority can answer this, so the link leaves any other.
-async fn confirm_standing(status: LeafStatus, versions: Weak<Subscription>) {
+pub(crate) async fn confirm_standing(status: LeafStatus, versions: Weak<Subscription>) {
     loop {
         status.until_due().await;
         if versions.upgrade().is_none_or(|versions| versions.is_revoked()) {
@@ -130,7 +127,12 @@ impl Capability {
         let (Some(number), Some(feed)) = (self.fixed().await?.version(), self.feed()) else {
             return std::future::pending().await;
         };
-        feed.versions.after(number).await?;
+        let all = Vec::from_iter(self.each().iter().filter_map(Self::feed).map(|it| &it.versions));
+        if all.iter().any(|it| it.is_revoked()) {
+            return Err(Refusal::Revoked);
+        }
+        let news = Vec::from_iter(all.iter().map(|it| Box::pin(it.after(number))));
+        feed.versions.learn(select_all(news).await.0?);
         Ok(self.newest(feed))
     }
 
@@ -158,7 +160,7 @@ impl Capability {
     /// A handle in the version that `fixed` is fixed to. That is one of this capability, or of one
     /// that this has renewed.
     pub fn in_version_of(&self, fixed: &Self) -> Self {
-        if self.id() == fixed.id() {
+        if self.has_same_ids(fixed) {
             return fixed.clone();
         }
         self.viewing(self.new_view(fixed.named().copied()))
@@ -330,7 +332,12 @@ impl Capability {
         let newest = feed.newest();
         view.take_if(|view| view.named != Some(newest));
         let view = view.get_or_insert_with(|| {
-            feed.record(newest);
+            for its in self.each().iter().filter_map(Self::feed) {
+                if !Arc::ptr_eq(&its.versions, &feed.versions) {
+                    its.versions.learn(newest);
+                }
+                its.record(newest);
+            }
             self.new_view(Some(newest))
         });
         self.viewing(view.clone())

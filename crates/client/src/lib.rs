@@ -21,6 +21,7 @@
 //! # Ok(()) }
 //! ```
 
+mod access;
 mod audit;
 mod cache;
 mod capability;
@@ -74,6 +75,7 @@ mod windows;
 
 use countdown_model::Refusal;
 
+pub use access::Access;
 pub use capability::Capability;
 pub use client::Client;
 pub use commands::{Announcement, Revoked};

@@ -1,6 +1,5 @@
 //! Verified listings. A version never changes, so each is paid for once and then cached.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,14 +8,13 @@ use countdown_content::{
 };
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Hash, Outcome, Refusal, SharePath};
-use futures::future::{BoxFuture, join_all};
+use countdown_model::{Hash, Outcome, Refusal, SharePath};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::Capability;
 use crate::cache::{Lru, Weighted, launch, lru, trim};
 use crate::disk_cache::DiskCache;
-use crate::joint::merge_all;
 use crate::listed::{Listed, MAX_ENTRIES};
 
 /// Past this many folders the oldest count of look-ups starts again.
@@ -57,11 +55,11 @@ pub(crate) struct Paid {
 }
 
 impl Listings {
-    pub fn new(cap: CapId, cache_dir: Option<&Path>) -> Self {
+    pub fn new(disk_cache: Option<DiskCache>) -> Self {
         Self {
             memory: Mutex::new(Weighted::new(MAX_ENTRIES)),
             unconfirmed: Mutex::new(Weighted::new(MAX_ENTRIES)),
-            disk_cache: cache_dir.map(|folder| DiskCache::new(folder, cap)),
+            disk_cache,
             paid: Mutex::default(),
             look_ups: Mutex::new(lru()),
         }
@@ -140,7 +138,7 @@ impl Capability {
     /// What [`Self::stat`] would say, if that is in memory.
     pub fn cached_kind(&self, path: &SharePath) -> Option<Result<Kind, Refusal>> {
         let fixed = self.fixed_now();
-        if let Some(kind) = fixed.covering(path).and_then(|part| part.cached_kind(path)) {
+        if let Some(kind) = fixed.cached_by_a_part(path) {
             return Some(kind);
         }
         let known = fixed.known(path);
@@ -162,6 +160,16 @@ impl Capability {
             Listed::Link(_) => Some(Err(Refusal::IsLink(parent))),
             listed => listed.answer_for(path),
         }
+    }
+
+    /// Only a part that has the path can say that it is absent.
+    fn cached_by_a_part(&self, path: &SharePath) -> Option<Result<Kind, Refusal>> {
+        let payers = self.payers().filter(|_| !path.is_root())?;
+        self.each().iter().enumerate().find_map(|(place, part)| {
+            let scope = Some(payers.scope_of(place)).filter(|it| it.reveals(path))?;
+            let kind = part.cached_kind(path)?;
+            (scope.covers(path) || !matches!(kind, Err(Refusal::NoSuchPath(_)))).then_some(kind)
+        })
     }
 
     /// In a folder that is partly in scope each entry is proven, but not that none is left out. So
@@ -285,7 +293,9 @@ impl Capability {
     ) -> Result<Option<Spelled>, Refusal> {
         let listed = match self.inherit(&path).await {
             Some(listed) => Ok(Some(listed)),
-            None if self.is_joint() => self.list_parts(&path, most_pages).await,
+            None if let Some(payers) = self.payers() => {
+                self.list_parts(payers, &path, most_pages).await
+            }
             None => match self.list_all(&path, most_pages).await {
                 Err(refusal) if self.has_lost_its_version(&refusal) => {
                     self.list_if_unchanged(&path, refusal).await.map(Some)
@@ -299,23 +309,6 @@ impl Capability {
             memory.keep(path, listed.clone(), listed.0.weight());
         }
         listed
-    }
-
-    /// What any part of a joint handle shows of `path`. Each pays for its own listing.
-    fn list_parts<'a>(
-        &'a self,
-        path: &'a SharePath,
-        most_pages: u64,
-    ) -> BoxFuture<'a, Result<Option<Spelled>, Refusal>> {
-        Box::pin(async move {
-            let showing = match self.parts().find(|it| it.0.covers_all(path)) {
-                Some(whole) => vec![whole],
-                None => self.parts().filter(|it| it.0.reveals(path)).collect(),
-            };
-            let list = async |part: Self| part.list_within(path, most_pages).await;
-            let listings = showing.iter().map(|it| list(it.1.in_manner_of(self)));
-            merge_all(join_all(listings).await, path)
-        })
     }
 
     /// An earlier version's listing of `path`, if the folder above shows that it still holds. That
@@ -389,19 +382,30 @@ impl Capability {
     pub fn has_listed(&self, folder: &SharePath) -> bool {
         let earlier = self.earlier_listings().and_then(|all| all.get(folder));
         matches!(earlier, Some((Listed::Folder { .. }, _)))
-            || self.parts().any(|(_, part)| part.has_listed(folder))
+    }
+
+    /// Whether [`Self::stat_in_folder`] would find the folder of `path` [listed](Self::has_listed).
+    pub fn has_listed_folder_of(&self, path: &SharePath) -> bool {
+        self.payer(path).has_listed(&path.parent().unwrap_or_default())
     }
 
     /// The entry of a file that was opened or listed in an earlier version, if it is the same in this
     /// fixed handle's. Free.
     pub async fn unchanged_file(&self, path: &SharePath) -> Result<Option<FileEntry>, Refusal> {
-        let this = self.covering(path).unwrap_or(self);
-        if this.feed().is_none() || this.has_listed(path) {
+        if self.feed().is_none() {
             return Ok(None);
         }
-        let Some(same_as) = this.earlier_first_page(path).await? else { return Ok(None) };
+        Box::pin(self.through_parts(path, |it| async move { it.own_unchanged_file(path).await }))
+            .await
+    }
+
+    async fn own_unchanged_file(&self, path: &SharePath) -> Result<Option<FileEntry>, Refusal> {
+        if self.has_listed(path) {
+            return Ok(None);
+        }
+        let Some(same_as) = self.earlier_first_page(path).await? else { return Ok(None) };
         let Some((Proven { listing: Listing::File(entry), .. }, _)) =
-            this.unchanged_page(path, 0, same_as).await?
+            self.unchanged_page(path, 0, same_as).await?
         else {
             return Ok(None);
         };

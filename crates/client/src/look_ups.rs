@@ -25,13 +25,31 @@ impl Capability {
             return kind;
         }
         Box::pin(self.in_one_version(|fixed| async move {
-            let fixed = fixed.covering(path).unwrap_or(&fixed);
-            match fixed.listings().paid().entries < SINGLE_LOOK_UPS {
-                true => Ok(fixed.list(path).await?.kind()),
-                false => fixed.stat_among_others(path).await,
-            }
+            let stat = |part: Self| async move {
+                match part.listings().paid().entries < SINGLE_LOOK_UPS {
+                    true => Ok(part.list(path).await?.kind()),
+                    false => part.own_stat_among_others(path).await,
+                }
+            };
+            fixed.through_parts(path, stat).await
         }))
         .await
+    }
+
+    /// Like [`Self::stat`], but it lists the folder of `path` first, however long that is.
+    pub async fn stat_in_folder(&self, path: &SharePath) -> Result<Kind, Refusal> {
+        let stat = |part: Self| async move {
+            let folder = path.parent().unwrap_or_default();
+            let listed = part.list(&folder).await?;
+            if let Listed::Link(_) = listed {
+                return Err(Refusal::IsLink(folder));
+            }
+            match listed.answer_for(path) {
+                Some(answer) => answer,
+                None => part.stat(path).await,
+            }
+        };
+        self.fixed().await?.through_parts(path, stat).await
     }
 
     /// Runs `work` on `path`, and again on what each link leads to that it is refused for with
@@ -102,6 +120,13 @@ impl Capability {
 
     /// Like [`Self::stat`], for a name whose neighbours may be wanted too, by this process or another.
     pub(crate) async fn stat_among_others(&self, path: &SharePath) -> Result<Kind, Refusal> {
+        if let Some(kind) = self.cached_kind(path) {
+            return kind;
+        }
+        self.through_parts(path, |it| async move { it.own_stat_among_others(path).await }).await
+    }
+
+    async fn own_stat_among_others(&self, path: &SharePath) -> Result<Kind, Refusal> {
         if self.cached_kind(path).is_none() {
             self.list_folder_of(path).await?;
         }
@@ -113,7 +138,8 @@ impl Capability {
 
     /// Like [`Self::list_spelled`], for such a name.
     pub(crate) async fn list_among_others(&self, path: &SharePath) -> Result<Spelled, Refusal> {
-        let found = self.list_folder_of(path).await?.and_then(|(folder, spelled)| {
+        let payer = self.payer(path).in_manner_of(self);
+        let found = payer.list_folder_of(path).await?.and_then(|(folder, spelled)| {
             let entry = folder.entry(path.name())?;
             let listed = match &entry.kind {
                 Kind::File(file) => Listed::File(*file),

@@ -14,6 +14,7 @@ impl Capability {
     /// Fetches and verifies the version's manifest, for a unit a MiB. Folders that are as in
     /// `earlier` are not fetched. Only a capability that was issued to a mirror may.
     pub async fn manifest(&self, earlier: Option<Earlier>) -> Result<Manifest, Refusal> {
+        self.require_single()?;
         let (top, root) = (SharePath::root(), self.terms().await?.root);
         // A folder may span pieces, so after a failure all of it comes from the next peer.
         let (route, mut asked_all) = (self.route(&top).await?, true);

@@ -2,7 +2,7 @@
 
 use countdown_model::query::{CapState, CapView};
 use countdown_model::writing::{Rights, only_reads};
-use countdown_model::{CapId, Name, Refusal, ShareId};
+use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
 
 use crate::Client;
 
@@ -53,7 +53,40 @@ impl Client {
         if is_owner {
             return Ok(Meant::Owned(name));
         }
-        of_kind(&name, held, writes)
+        let held = of_kind(&name, held, writes)?;
+        Ok(Meant::Held(if writes { with_writes_left(held) } else { self.unreplaced(held).await? }))
+    }
+
+    /// Leaves out each pinned capability that is used up, if the others have all its paths, in its
+    /// version or a later one. Without any other, its paths would seem absent, or go back a version.
+    async fn unreplaced(&self, held: Vec<CapView>) -> Result<Vec<CapView>, Refusal> {
+        let is_spent = |it: &CapView| it.state == CapState::Exhausted && !it.follows;
+        let (spent, mut kept): (Vec<_>, Vec<_>) = held.into_iter().partition(is_spent);
+        let mut needed = Vec::new();
+        for old in spent {
+            if !self.is_replaced(&old, &kept).await? {
+                needed.push(old);
+            }
+        }
+        kept.extend(needed);
+        Ok(kept)
+    }
+
+    async fn is_replaced(&self, old: &CapView, others: &[CapView]) -> Result<bool, Refusal> {
+        let (mut paths, mut frames) = (Vec::new(), Vec::new());
+        for new in others {
+            if new.terms.scope.meets(&old.terms.scope)
+                && (new.follows
+                    || new.terms.root == old.terms.root
+                    || self.capability(new.id).published().await?
+                        > self.capability(old.id).published().await?)
+            {
+                paths.extend_from_slice(new.terms.scope.paths());
+                frames.extend_from_slice(new.terms.scope.frames());
+            }
+        }
+        let has_any = !paths.is_empty() || !frames.is_empty();
+        Ok(has_any && Scope::new(paths, frames)?.first_outside(&old.terms.scope).is_none())
     }
 
     /// What this device may deliver under, in the share with this number.
@@ -71,7 +104,7 @@ impl Client {
                 "this device has no live capability of that folder's share; ask an owner for one";
             return Err(Refusal::Denied(why.into()));
         };
-        of_kind(&name, held, true)
+        Ok(Meant::Held(with_writes_left(of_kind(&name, held, true)?)))
     }
 
     /// An edit capability is known by the half that reads, so a reader asks nothing more.
@@ -87,12 +120,15 @@ impl Client {
     }
 }
 
-fn of_kind(name: &Name, mut held: Vec<CapView>, writes: bool) -> Result<Meant, Refusal> {
-    held.retain(|it| Rights::of(it.terms.root).is_some() == writes);
-    // One that follows may be all that shows its paths.
+fn with_writes_left(mut held: Vec<CapView>) -> Vec<CapView> {
     if held.iter().any(|it| it.state != CapState::Exhausted) {
         held.retain(|it| it.state != CapState::Exhausted || it.follows || it.other_half.is_some());
     }
+    held
+}
+
+fn of_kind(name: &Name, mut held: Vec<CapView>, writes: bool) -> Result<Vec<CapView>, Refusal> {
+    held.retain(|it| Rights::of(it.terms.root).is_some() == writes);
     if held.is_empty() {
         let (does, option) = if writes { ("read", "--edit") } else { ("write", "--reads") };
         return Err(Refusal::Denied(format!(
@@ -100,5 +136,5 @@ fn of_kind(name: &Name, mut held: Vec<CapView>, writes: bool) -> Result<Meant, R
         )));
     }
     held.sort_by_key(|it| std::cmp::Reverse(it.reads_left));
-    Ok(Meant::Held(held))
+    Ok(held)
 }

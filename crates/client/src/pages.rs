@@ -57,6 +57,7 @@ impl Capability {
     /// The page at `cursor`, for one unit. It may come from the capability that this one has renewed.
     pub async fn next_page(&self, cursor: &PageCursor) -> Result<FolderPage, Refusal> {
         let PageCursor { version, folder, place, previous } = cursor;
+        self.require_single()?;
         let fixed = self.in_version_of(version);
         match fixed.page(folder, *place, previous.as_ref(), None).await?.0.listing {
             Listing::Page { entries, next, .. } => Ok(fixed.folder_page(folder, entries, next)),
@@ -68,7 +69,7 @@ impl Capability {
         let listing = match self.cached_kind(path).transpose()? {
             Some(Kind::File(entry)) => Listing::File(entry),
             Some(Kind::Link(link)) => Listing::Link(link),
-            _ if self.terms().await?.scope.covers(path) => {
+            _ if self.payers().is_none() && self.terms().await?.scope.covers(path) => {
                 self.page(path, 0, None, None).await?.0.listing
             }
             _ => match self.with_empty_caches().list(path).await? {

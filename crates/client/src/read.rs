@@ -33,6 +33,7 @@ impl Capability {
         offset: u64,
         length: u64,
     ) -> Result<Bytes, Refusal> {
+        self.require_single()?;
         let deadline = (Instant::now() + PROGRESS_LIMIT).into_std();
         let (length, entry) = (u32::try_from(length).unwrap_or(u32::MAX), self.known(path).entry);
         let wanted = Wanted::test(self.leaf(), self.pool().peer(peer), deadline);
@@ -73,10 +74,26 @@ impl Capability {
         length: u64,
     ) -> Result<Verified, Refusal> {
         let length = length.min(limits::OPERATION_BYTES.into()) as u32;
+        if self.payers().is_some() {
+            return Box::pin(self.read_through_parts(path, offset, length)).await;
+        }
         if self.named().is_some() {
             return Box::pin(self.read_or_carry_over(path, offset, length)).await;
         }
         self.read_as_known(path, self.known(path), offset, length).await
+    }
+
+    async fn read_through_parts(
+        &self,
+        path: &SharePath,
+        offset: u64,
+        length: u32,
+    ) -> Result<Verified, Refusal> {
+        if let Some(link) = self.known(path).link {
+            return Err(Refusal::IsLink(link));
+        }
+        let read = |part: Self| async move { part.read_or_carry_over(path, offset, length).await };
+        self.through_parts(path, read).await
     }
 
     /// For a following capability, whose version may go while the file stays the same.
@@ -158,48 +175,45 @@ impl Capability {
             }
             _ => None,
         };
-        let part = self.is_joint().then(|| self.part_for(path)).flatten();
-        let part = part.map(|part| Box::new(part.in_manner_of(self)));
-        let mut request = part.as_deref().unwrap_or(self).request(operation);
+        let mut request = self.request(operation);
         if let Operation::Read { known_entry: true, .. } = request.operation {
             request.version = carried_to.or(request.version);
         }
         async move {
-            let this = part.as_deref().unwrap_or(self);
-            let began = this.began.as_ref().and_then(|began| began.lock().take());
+            let began = self.began.as_ref().and_then(|began| began.lock().take());
             let started = began.unwrap_or_else(Instant::now);
             let mut deadline = started + PROGRESS_LIMIT;
             let route = match route.filter(|route| !route.table.is_replaced()) {
                 Some(route) => route,
                 None => {
-                    this.route_cache().expect_request();
-                    let route = Box::pin(this.route_by(path, deadline)).await?;
+                    self.route_cache().expect_request();
+                    let route = Box::pin(self.route_by(path, deadline)).await?;
                     // On a crowded path, to get the routes at all was progress.
-                    deadline = this.group().extend(deadline).min(Instant::now() + PROGRESS_LIMIT);
+                    deadline = self.group().extend(deadline).min(Instant::now() + PROGRESS_LIMIT);
                     route
                 }
             };
-            this.require_fixed()?;
+            self.require_fixed()?;
             let refusal =
-                match this.serve(path, (request, bytes), route, deadline, &[], verify).await {
+                match self.serve(path, (request, bytes), route, deadline, &[], verify).await {
                     Ok(Some((verified, _))) => return Ok(verified),
-                    Ok(None) => Box::pin(this.verdict_on_absent(path)).await,
+                    Ok(None) => Box::pin(self.verdict_on_absent(path)).await,
                     Err(refusal) => refusal,
                 };
             Err(match refusal {
                 // No peer will have that version again. A file that is known may yet be carried over.
-                Refusal::NotHere if entry.is_none() && this.is_behind() => {
-                    Box::pin(this.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
+                Refusal::NotHere if entry.is_none() && self.is_behind() => {
+                    Box::pin(self.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
                         .await
                 }
-                Refusal::Replaced(_) if entry.is_none() && this.is_too_old() => {
+                Refusal::Replaced(_) if entry.is_none() && self.is_too_old() => {
                     Refusal::Pruned(path.clone())
                 }
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
-                    Box::pin(this.explain(path, refusal)).await
+                    Box::pin(self.explain(path, refusal)).await
                 }
                 Refusal::Corrupt(_) | Refusal::Replaced(_) => {
-                    Box::pin(this.explain_no_copy(path, refusal, started)).await
+                    Box::pin(self.explain_no_copy(path, refusal, started)).await
                 }
                 _ => refusal,
             })
@@ -372,7 +386,7 @@ impl Capability {
         started: Instant,
     ) -> Refusal {
         let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
-        let stopped = queries::stopped_peers(self.group(), self.id(), path.clone());
+        let stopped = queries::stopped_peers(self.group(), self.payer(path).id(), path.clone());
         match timeout_at(deadline, stopped).await.unwrap_or(Err(self.group().why_late())) {
             Ok(peers) if peers.is_empty() => refusal,
             Ok(peers) => Refusal::OtherCopiesStopped(path.clone(), peers),

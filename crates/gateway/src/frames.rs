@@ -15,7 +15,7 @@ use axum::extract::ConnectInfo;
 use axum::http::Method;
 use axum::http::request::Parts;
 use countdown_client::misled::{Misled, differing_numbers, hides_a_name, is_numbered};
-use countdown_client::{BlockReader, Kind, Listed};
+use countdown_client::{BlockReader, Kind};
 use countdown_host::process::Process;
 use countdown_model::{Outcome, Refusal, SharePath};
 use lru::LruCache;
@@ -127,18 +127,11 @@ impl Players {
         {
             return Err(refusal.clone());
         }
-        let listed = blocks.capability().list(&folder).await.inspect_err(|refusal| {
+        blocks.capability().stat_in_folder(path).await.inspect_err(|refusal| {
             if refusal.outcome() == Outcome::Unavailable {
-                *self.refused.lock() = Some((folder.clone(), Instant::now(), refusal.clone()));
+                *self.refused.lock() = Some((folder, Instant::now(), refusal.clone()));
             }
-        })?;
-        if let Listed::Link(_) = listed {
-            return Err(Refusal::IsLink(folder));
-        }
-        match listed.answer_for(path) {
-            Some(answer) => answer,
-            None => blocks.capability().stat(path).await,
-        }
+        })
     }
 
     async fn process_of(&self, request: &Parts) -> Option<Process> {

@@ -19,6 +19,7 @@ mod frames;
 mod gathered;
 mod guard;
 mod head;
+mod later_grants;
 mod listing;
 mod opened;
 mod parts;
@@ -51,19 +52,20 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use countdown_client::BlockReader;
+use axum::{Json, Router};
+use countdown_client::{BlockReader, Client};
 use countdown_model::{Refusal, SharePath, escape};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 use crate::callers::{Caller, Door};
 use crate::frames::Players;
+use crate::later_grants::LaterGrants;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
 use crate::shared::Shared;
@@ -108,8 +110,17 @@ impl Gateway {
         let (players, opened, versions) = (Players::new(), Opened::new(), Versions::new());
         let parts = PartsRecord::new(blocks.capability().cache_dir().map(|it| it.join("parts")));
         let (parts, viewings) = (Arc::new(parts), Viewings::default());
-        let shared =
-            Shared { blocks, secret, responses, players, opened, parts, versions, viewings };
+        let shared = Shared {
+            blocks,
+            secret,
+            responses,
+            players,
+            opened,
+            parts,
+            versions,
+            viewings,
+            later_grants: None,
+        };
         Ok(Self { listener, base_url, shared, allows_other: false })
     }
 
@@ -122,6 +133,12 @@ impl Gateway {
     /// record a resumed download can join two versions, so it must outlast the readers' parts.
     pub fn record_parts_in(mut self, folder: PathBuf) -> Self {
         self.shared.parts = Arc::new(PartsRecord::new(Some(folder)));
+        self
+    }
+
+    /// Says that it reads under what the share's `name` stood for on the device of `client`.
+    pub fn by_name(mut self, client: Client, name: String) -> Self {
+        self.shared.later_grants = Some(LaterGrants::new(client, name));
         self
     }
 
@@ -198,6 +215,11 @@ async fn answer(
         }
         "stat" => choice.answer(|blocks| listing::stat(blocks, &path)).await.map(untagged),
         "list" => choice.answer(|blocks| listing::list(blocks, &path)).await.map(untagged),
+        query @ ("later-paths" | "later-units") if let Some(later) = &shared.later_grants => {
+            let have =
+                later.have(shared.blocks.capability(), &path, query == "later-units").await?;
+            Ok(Json(have).into_response())
+        }
         other => Err(Refusal::BadInput(format!(
             "`?{}` is not `?stat`, `?list` or `?hash=HASH`; write a `?` in a name as %3F",
             escape(other)

@@ -6,6 +6,7 @@ use countdown_client::BlockReader;
 use tokio::sync::Semaphore;
 
 use crate::frames::Players;
+use crate::later_grants::LaterGrants;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
 use crate::versions::Versions;
@@ -21,4 +22,6 @@ pub(crate) struct Shared {
     pub(crate) parts: Arc<PartsRecord>,
     pub(crate) versions: Versions,
     pub(crate) viewings: Viewings,
+    /// Only if it reads by a share's name.
+    pub(crate) later_grants: Option<LaterGrants>,
 }

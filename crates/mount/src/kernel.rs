@@ -71,7 +71,7 @@ async fn store(state: Arc<State>, kernel: Notifier, block: Arc<Evicted>) {
 
 /// Purges the page cache at each word that the capability has ended. The group may overrule a peer's.
 pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
-    let status = state.blocks.capability().leaf_status();
+    let status = state.blocks.capability().access();
     loop {
         status.stopped().await;
         purge(&state, &kernel).await;

@@ -92,7 +92,10 @@ impl Mount {
         config.mount_options = vec![
             MountOption::RO,
             MountOption::DefaultPermissions,
-            MountOption::FSName(blocks.capability().id().to_string()),
+            MountOption::FSName(match blocks.capability().ids()[..] {
+                [only] => only.to_string(),
+                _ => point::SUBTYPE.into(),
+            }),
             MountOption::Subtype(point::SUBTYPE.into()),
         ];
         let terms = blocks.capability().terms().await.map_err(io::Error::other)?;

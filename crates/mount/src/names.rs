@@ -41,14 +41,14 @@ impl Names {
         }
         self.blocks.confirm().await?;
         let folder = path.parent().unwrap_or_default();
-        if was_known && self.blocks.capability().has_listed(&folder) {
-            return self.find_in(&folder, path).await;
+        if was_known && self.blocks.capability().has_listed_folder_of(path) {
+            return self.find_in_folder(path).await;
         }
         if was_known && let Some(entry) = self.blocks.capability().unchanged_file(path).await? {
             return Ok(Kind::File(entry));
         }
         if self.unopened.lock().get(&folder).map_or(0, Vec::len) >= UNOPENED_BEFORE_LISTING {
-            return self.find_in(&folder, path).await;
+            return self.find_in_folder(path).await;
         }
         match self.blocks.open(path).await {
             Ok(file) => {
@@ -57,7 +57,7 @@ impl Names {
             }
             Err(Refusal::IsFolder(_, modified)) => Ok(Kind::Folder(modified.map(Modified))),
             // A pass allows nothing for a link but its folder's listing, which proves them all.
-            Err(Refusal::IsLink(link)) if link == *path => self.find_in(&folder, path).await,
+            Err(Refusal::IsLink(link)) if link == *path => self.find_in_folder(path).await,
             Err(Refusal::IsLink(_)) => self.blocks.capability().stat(path).await,
             Err(refusal) => Err(refusal),
         }
@@ -70,12 +70,8 @@ impl Names {
         }
     }
 
-    async fn find_in(&self, folder: &SharePath, path: &SharePath) -> Result<Kind, Refusal> {
-        let listed = self.blocks.capability().list(folder).await?;
-        match listed.answer_for(path) {
-            Some(answer) => answer,
-            None => self.blocks.capability().stat(path).await,
-        }
+    async fn find_in_folder(&self, path: &SharePath) -> Result<Kind, Refusal> {
+        self.blocks.capability().stat_in_folder(path).await
     }
 
     /// A read of a folder is refused with its time, and costs nothing.

@@ -14,6 +14,7 @@ from urllib.parse import SplitResult, urlsplit
 from countdown._device import Device, Process
 from countdown._errors import UnavailableError, refusal
 from countdown._http import BROKEN, SILENCE_SECONDS, Connection
+from countdown._view import Item, View
 
 # Past this many, the idle gateway that was used least recently is stopped.
 MAX_GATEWAYS = 32
@@ -76,7 +77,9 @@ class Reply:
 class Gateway:
     """One ``countdown gateway``, which ends with this process however that ends."""
 
-    def __init__(self, device: Device, cap: str) -> None:
+    def __init__(self, device: Device, cap: str, earlier: set[Item], generation: int) -> None:
+        self.generation = generation
+        self._view: View | None = None
         self._owner = os.getpid()
         self._idle: list[Connection] = []
         # It has said that its capability is revoked, which a gateway takes as final.
@@ -86,7 +89,7 @@ class Gateway:
         # The same, with no lock to pass.
         self._known_url: SplitResult | None = None
         self._parent_thread = threading.Thread(
-            target=self._run_process, args=[device, cap], daemon=True
+            target=self._run_process, args=[device, cap, earlier], daemon=True
         )
 
     def start(self) -> None:
@@ -111,6 +114,12 @@ class Gateway:
             self.stop()
             raise lost(error) from error
         return Reply(self, connection)
+
+    def view(self) -> View | None:
+        """None unless it reads by a share's name. Raises why the process could not start."""
+        if not self._known_url:
+            self._await_url()
+        return self._view
 
     def keep(self, connection: Connection) -> None:
         """Takes back a connection that has no reply pending."""
@@ -149,7 +158,7 @@ class Gateway:
         self._known_url = self._url.result()
         return self._known_url
 
-    def _run_process(self, device: Device, cap: str) -> None:
+    def _run_process(self, device: Device, cap: str, earlier: set[Item]) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""
         if not self._process.set_running_or_notify_cancel():
             return
@@ -164,7 +173,9 @@ class Gateway:
                 # The loader, or a script that wraps the program, may print lines of its own.
                 for line in process.stdout or []:
                     if line.startswith(b'{"url"') and not self._url.done():
-                        self._url.set_result(urlsplit(json.loads(line)["url"]))
+                        said = json.loads(line)
+                        self._view = View(said["view"], earlier) if "view" in said else None
+                        self._url.set_result(urlsplit(said["url"]))
             raise refusal(line)
         except Exception as error:
             for future in (self._process, self._url):
@@ -176,18 +187,24 @@ class Gateways:
     """Starts gateways on demand, and replaces those that have ended."""
 
     def __init__(self) -> None:
+        # All that each share's name has stood for. The child of a fork knows that too.
+        self._shown: dict[tuple[Device, str], set[Item]] = {}
         self._start_afresh()
         os.register_at_fork(after_in_child=self._start_afresh)
 
     @contextmanager
-    def using(self, device: Device, cap: str) -> Iterator[Gateway]:
+    def using(self, device: Device, cap: str, generation: int = 0) -> Iterator[Gateway]:
         """The gateway for ``cap``, which is not stopped for another's sake during the block.
 
         The block must wait for nothing but that gateway, as others may wait for the block.
         """
-        key = (device, cap)
+        name = (device, cap)
         with self._freed:
+            key = (device, cap, max(generation, self._generations.get(name, 0)))
             while key not in self._all and len(self._all) >= MAX_GATEWAYS:
+                # The caller may itself be using the gateway that this one replaces.
+                if any(it[:2] == name for it in self._users):
+                    break
                 if unused := next((it for it in self._all if it not in self._users), None):
                     self._all[unused].stop()
                     del self._all[unused]
@@ -198,7 +215,9 @@ class Gateways:
             if gateway is None or not gateway.is_running():
                 if gateway is not None:
                     gateway.stop()
-                gateway = self._all[key] = Gateway(device, cap)
+                gateway = self._all[key] = Gateway(
+                    device, cap, self._shown.setdefault(name, set()), key[2]
+                )
                 gateway.start()
             self._all.move_to_end(key)
             self._users[key] += 1
@@ -209,11 +228,23 @@ class Gateways:
                 self._users[key] -= 1
                 if self._users[key] <= 0:
                     del self._users[key]
+                    if key[2] < self._generations.get(name, 0) and key in self._all:
+                        self._all[key].stop()
+                        del self._all[key]
                     self._freed.notify_all()
 
+    def replace(self, device: Device, cap: str, old: Gateway) -> None:
+        """Looks a share's name up again, in a new gateway. If that cannot start, ``old`` stays."""
+        with self.using(device, cap, old.generation + 1) as new:
+            new.view()
+            with self._freed:
+                latest = self._generations.get((device, cap), 0)
+                self._generations[device, cap] = max(latest, new.generation)
+
     def stop(self, device: Device) -> None:
-        """Stops all of one device's gateways."""
+        """Stops all of one device's gateways, and forgets what they have shown."""
         with self._freed:
+            self._shown = {name: it for name, it in self._shown.items() if name[0] != device}
             stopping = [self._all.pop(key) for key in list(self._all) if key[0] == device]
             self._freed.notify_all()
         for gateway in stopping:
@@ -222,8 +253,10 @@ class Gateways:
     def _start_afresh(self) -> None:
         self._freed = threading.Condition()
         # The one that was used least recently comes first.
-        self._all: OrderedDict[tuple[Device, str], Gateway] = OrderedDict()
-        self._users: Counter[tuple[Device, str]] = Counter()
+        self._all: OrderedDict[tuple[Device, str, int], Gateway] = OrderedDict()
+        self._users: Counter[tuple[Device, str, int]] = Counter()
+        # How often each share's name was looked up again.
+        self._generations: dict[tuple[Device, str], int] = {}
 
 
 def lost(cause: object) -> UnavailableError:

@@ -3,6 +3,7 @@
 mod advice;
 mod backups;
 mod bases;
+mod by_name;
 mod disks;
 mod grants;
 mod guide;

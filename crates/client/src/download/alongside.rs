@@ -45,8 +45,9 @@ impl Capability {
         let bytes_of = |body| Some(verify_read(root, path, offset, length, None, body).ok()?.bytes);
         let fetch = async {
             let verify = |_: &Terms, body: Bytes| Some((bytes_of(body.clone())?, body));
+            let payer = self.payer(path).in_manner_of(self);
             let (bytes, body) =
-                self.fetch(path, self.known(path), operation.clone(), &verify).await?;
+                payer.fetch(path, payer.known(path), operation.clone(), &verify).await?;
             fetched = Some(bytes);
             Ok(body)
         };

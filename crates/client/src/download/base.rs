@@ -19,7 +19,8 @@ impl Capability {
         if owned.is_none() && !records.is_dir() {
             return Ok(None);
         }
-        let CapView { holder, share, .. } = self.status().await?;
+        // All the capabilities of a handle have the same share.
+        let CapView { holder, share, .. } = self.each()[0].status().await?;
         let number = owned.as_ref().filter(|it| it.newest.root == terms.root).map(|it| it.number);
         let is_earlier = owned.is_some() && number.is_none();
         if !owned.is_some_and(|it| it.owners.contains(&holder))
@@ -50,7 +51,7 @@ impl Capability {
 
     /// The last number that this handle's version has had. Only an owner is told.
     async fn number_of_version(&self) -> Result<Option<u64>, Refusal> {
-        let (root, share) = (self.terms().await?.root, self.status().await?.share);
+        let (root, share) = (self.terms().await?.root, self.each()[0].status().await?.share);
         match Client::new(self.group().clone()).kept_versions(share).await {
             Ok(all) => {
                 let views = all.into_iter().filter(|it| it.root == root).filter_map(|it| it.view);

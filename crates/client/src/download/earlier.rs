@@ -26,7 +26,7 @@ impl Capability {
     ) -> Result<Vec<(SharePath, Mark)>, Refusal> {
         let is_used = folder.read_dir().is_ok_and(|mut names| names.next().is_some());
         let Some(cache_dir) = self.cache_dir().filter(|_| is_used) else { return Ok(Vec::new()) };
-        let (own, mut marks) = (self.status().await?.terms.scope, Vec::new());
+        let (own, mut marks) = (self.terms().await?.scope, Vec::new());
         for id in DiskCache::capabilities(cache_dir) {
             let cache = DiskCache::new(cache_dir, id);
             let held = match self.status_of(id).await {

@@ -79,8 +79,10 @@ impl Remote for Capability {
     }
 
     async fn offer_spare_units(self, needed: u64) {
-        let left = self.status().await.map_or(0, |it| it.units.free + it.units.outstanding);
-        self.set_spare_units(left.saturating_sub(needed).min(sixteenth(left)));
+        for part in self.each() {
+            let left = part.status().await.map_or(0, |it| it.units.free + it.units.outstanding);
+            part.set_spare_units(left.saturating_sub(needed).min(sixteenth(left)));
+        }
     }
 
     async fn block(
@@ -113,8 +115,12 @@ impl Remote for Capability {
         };
         self.remember_entry(path, entry);
         self.take_turn(path, length.into()).await;
-        let operation = Operation::Read { path: path.clone(), offset, length, known_entry: true };
-        self.fetch(path, self.known(path), operation, &verify).await
+        let verify = &verify;
+        let read = |part: Self| async move {
+            let read = Operation::Read { path: path.clone(), offset, length, known_entry: true };
+            part.fetch(path, part.known(path), read, verify).await
+        };
+        self.through_parts(path, read).await
     }
 
     fn was_starved_since(&self, start: Instant) -> bool {
@@ -142,14 +148,17 @@ impl Remote for Capability {
     }
 
     fn label_listings(&self, share: ShareId, group: GroupId, held: Scope) {
-        if let Some(cache_dir) = self.cache_dir() {
-            DiskCache::new(cache_dir, self.id()).set_label(&(share, group, held));
+        let Some(cache_dir) = self.cache_dir() else { return };
+        for (place, part) in self.each().iter().enumerate() {
+            let held = self.payers().map_or(&held, |it| it.scope_of(place)).clone();
+            DiskCache::new(cache_dir, part.id()).set_label(&(share, group, held));
         }
     }
 
     fn thin_listings(&self, paths: &[SharePath], keep: bool) {
-        if let Some(cache_dir) = self.cache_dir() {
-            DiskCache::new(cache_dir, self.id()).thin(paths.iter(), keep);
+        let Some(cache_dir) = self.cache_dir() else { return };
+        for part in self.each() {
+            DiskCache::new(cache_dir, part.id()).thin(paths.iter(), keep);
         }
     }
 

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `forecast` | Which blocks a reader will want next | Yes |
 //! | `stakes`, `stake_log` | How many units may be risked on them, by all of a device's processes | |
+//! | `accounts` | Whose stakes those are, under several capabilities | |
 //! | `parts` | When a short read fetches less than a block | Yes |
 //! | `store`, `spill` | The blocks that a reader has paid for, in memory and on disk | |
 //! | `device_cache` | The blocks that any of the device's readers has fetched, for the next to pay for | |
@@ -13,6 +14,7 @@
 //! | `blocks`, `open_file` | Reads at any place, for the mount, the gateway and Python | |
 //! | `stream` | One range in order, for `cat` | |
 
+mod accounts;
 mod blocks;
 mod device_cache;
 mod forecast;

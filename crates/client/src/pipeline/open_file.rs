@@ -102,7 +102,7 @@ impl OpenFile {
         let (path, size) = (&self.path, self.entry.size);
         let read = Read { path, size, range: range.clone(), wanted_end, request };
         let capability = self.blocks.capability();
-        let limits = self.blocks.limits();
+        let limits = self.blocks.limits(path);
         let (ahead, scattered_end) = {
             let mut run = self.run.lock();
             let ahead = self.blocks.forecast().lock().on_read(&mut run, &read, limits, capability);
@@ -146,7 +146,7 @@ impl Names for Capability {
 
     fn listed_after(&self, path: &SharePath) -> Option<(SharePath, u64)> {
         let folder = path.parent()?;
-        let entries = self.cached_entries(&folder)?;
+        let entries = self.payer(path).cached_entries(&folder)?;
         let later = &entries[entries.partition_point(|it| it.name.as_str() <= path.name())..];
         let mut files = later.iter().filter_map(|it| Some((&it.name, it.kind.file()?.size)));
         let (name, size) = files.find(|(_, size)| *size > 0)?;
@@ -206,9 +206,11 @@ impl BlockReader {
     /// be fixed. Free.
     pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
         self.capability().remember_entry(&path, entry);
-        self.capability()
-            .earlier_listings()
-            .inspect(|it| it.keep(&path, Listed::File(entry), None));
+        if self.capability().keeps_listings() {
+            let earlier =
+                self.capability().covering(&path).filter_map(Capability::earlier_listings);
+            earlier.for_each(|it| it.keep(&path, Listed::File(entry), None));
+        }
         OpenFile::new(self.clone(), path, entry)
     }
 }

@@ -131,8 +131,9 @@ impl Stakes {
         self.staked += 1;
     }
 
+    /// Another capability may have paid for the path when the stake was taken.
     pub fn give_back(&mut self, stake: Stake) {
-        self.staked -= 1;
+        self.staked = self.staked.saturating_sub(1);
         self.staked_on_next_files -= u64::from(stake == Stake::NextFile);
         self.log.iter().for_each(|log| log.lower_to(self.staked));
     }

@@ -11,11 +11,12 @@ use countdown_host::Need;
 use countdown_model::{Hash, Refusal, SharePath};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::accounts::Accounts;
 use super::device_cache::OnDisk;
 use super::memory::MIN_WEIGHT;
 use super::parts::{self, Parts};
 use super::spill::{self, Slot, Spill};
-use super::stakes::{Stake, Stakes};
+use super::stakes::Stake;
 use crate::BLOCK_BYTES;
 use crate::cache::{Lru, Weighted, lru};
 
@@ -40,7 +41,7 @@ pub(super) struct Store {
     pub overflow: Option<UnboundedSender<Arc<Evicted>>>,
     /// Those that it may still hold.
     evicted: Vec<Weak<Evicted>>,
-    pub stakes: Stakes,
+    pub stakes: Accounts,
     /// By path and block.
     claims: Lru<(SharePath, u64), Claimed>,
     /// The most that there were at once. Their buffers leave gaps in the heap, which no block fits.
@@ -107,7 +108,7 @@ impl Evicted {
 }
 
 impl Store {
-    pub fn new(stakes: Stakes) -> Self {
+    pub fn new(stakes: Accounts) -> Self {
         let blocks = Weighted::new(usize::MAX);
         Self {
             blocks,
@@ -131,7 +132,7 @@ impl Store {
         let Some(claimed) = self.claims.peek_mut(block) else { return };
         claimed.requests -= 1;
         if claimed.requests == 0 && self.claims.pop(block).is_some_and(|it| it.is_staked) {
-            self.stakes.give_back(Stake::Repeat);
+            self.stakes.of(&block.0).give_back(Stake::Repeat);
         }
     }
 
@@ -160,7 +161,7 @@ impl Store {
     /// The stake that waited for this fetch, if any, is now spent.
     pub fn on_fetch(&mut self, key @ (path, index, _): &Key) {
         if self.spill.as_mut().is_some_and(|spill| spill.had(key)) {
-            self.stakes.on_block_lost();
+            self.stakes.of(path).on_block_lost();
         }
         self.claims
             .peek_mut(&(path.clone(), *index))
@@ -188,12 +189,12 @@ impl Store {
             self.blocks.get(key),
             Some(Held::Parts(parts)) if parts.call_for_the_whole(range.start)
         );
-        !goes_on && !is_all && !is_popular && self.stakes.take(Stake::Repeat)
+        !goes_on && !is_all && !is_popular && self.stakes.of(path).take(Stake::Repeat)
     }
 
     /// Keeps what a unit has paid for.
     pub fn keep(&mut self, key: Key, held: Held) {
-        self.stakes.on_unit_spent();
+        self.stakes.of(&key.0).on_unit_spent();
         self.put(key, held);
     }
 
@@ -266,7 +267,7 @@ impl Store {
                 bytes = bytes.saturating_sub(held.weight(&key));
                 staying.push((key, held));
             } else if passes_disk_by {
-                self.stakes.on_block_lost();
+                self.stakes.of(&key.0).on_block_lost();
             }
         }
         staying.into_iter().for_each(|(key, held)| self.put(key, held));
@@ -275,7 +276,7 @@ impl Store {
 
     fn may_drop(&mut self, (path, index, _): &Key) -> bool {
         self.claims.peek_mut(&(path.clone(), *index)).is_none_or(|claimed| {
-            claimed.is_staked = claimed.is_staked || self.stakes.take(Stake::Repeat);
+            claimed.is_staked = claimed.is_staked || self.stakes.of(path).take(Stake::Repeat);
             claimed.is_staked
         })
     }

@@ -34,7 +34,7 @@ impl Capability {
     /// # Ok(()) }
     /// ```
     pub async fn read(&self, path: &SharePath, offset: u64, length: u64) -> Result<Bytes, Refusal> {
-        self.route_cache().expect_request();
+        self.payer(path).route_cache().expect_request();
         if length <= BLOCK_BYTES {
             let read = self.in_one_version(|fixed| async move {
                 match fixed.read_once(path, offset, length).await {
@@ -58,7 +58,7 @@ impl Capability {
         offset: u64,
         length: u64,
     ) -> BoxStream<'static, Result<Bytes, Refusal>> {
-        self.route_cache().expect_request();
+        self.payer(&path).route_cache().expect_request();
         let capability = self.patient();
         // The first reply proves the file's size, so that no unit is spent past its end.
         let pieces = async move {
@@ -79,7 +79,7 @@ impl Capability {
 
 impl Rest {
     async fn next(mut self) -> Result<Option<(Bytes, Self)>, Refusal> {
-        let depth = self.capability.depth();
+        let depth = self.capability.payer(&self.path).depth();
         while !self.unasked.is_empty() && self.window.has_room(depth) {
             let Range { start, end } = self.unasked;
             let length = (end - start).min(BLOCK_BYTES);

@@ -110,6 +110,23 @@ async fn a_cache_that_has_lost_the_grantors_asks_a_peer_for_free() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cache_of_several_capabilities_asks_a_peer_about_each() {
+    for revoked in [CAP, SIBLING] {
+        let world = following();
+        let whole = world.client(Options::default()).together(&[CAP, SIBLING]).await.unwrap();
+        let blocks = BlockReader::start(whole, BlockReader::DEFAULT_BYTES).await.unwrap();
+        let file = blocks.open(&path("f")).await.unwrap();
+        world.state().grantors_down = true;
+        sleep(20 * SOON).await;
+        file.read(0, 8).await.unwrap();
+
+        world.state().revoked_at_peers = Some(revoked);
+        sleep(2 * SOON).await;
+        assert_eq!(file.read(0, 8).await, Err(Refusal::Revoked));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_member_outlasts_a_renewal_that_its_grantor_has_yet_to_hear_of() {
     for lag in [SOON / 2, 30 * SOON] {
         let world = World::new(1, &[("f", 4 * MIB)]);

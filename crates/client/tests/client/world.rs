@@ -49,6 +49,8 @@ pub struct State {
     pub hidden: BTreeSet<usize>,
     pub units: u64,
     pub revoked: bool,
+    /// The peers take this capability for revoked, and no other.
+    pub revoked_at_peers: Option<CapId>,
     /// The peers have units, but reach no grantor to sign what is missing.
     pub is_witness_away: bool,
     /// The member's leaf, if a team holds the capability. Peers take any other for revoked.
@@ -320,7 +322,7 @@ impl World {
             match message {
                 Some(ToPeer::Optional) => declines = self.state().peers[peer].has_no_room,
                 Some(ToPeer::Request { id, cap, .. } | ToPeer::RequestIn { id, cap, .. })
-                    if self.state().leaf.is_some_and(|leaf| leaf != cap) =>
+                    if self.is_revoked_at_peers(cap) =>
                 {
                     connection.writer.push(&FromPeer::Refused { id, refusal: Refusal::Revoked })?;
                 }
@@ -369,6 +371,11 @@ impl World {
             }
             connection.writer.flush().await?;
         }
+    }
+
+    fn is_revoked_at_peers(&self, cap: CapId) -> bool {
+        let state = self.state();
+        state.revoked_at_peers == Some(cap) || state.leaf.is_some_and(|leaf| leaf != cap)
     }
 
     fn reply(&self, peer: usize, id: u64, op: &Operation, out: &mut FrameWriter) -> io::Result<()> {

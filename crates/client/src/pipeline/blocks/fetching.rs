@@ -87,7 +87,7 @@ impl BlockReader {
                     paid.bytes = bytes;
                     return Ok((paid, Some(on_disk)));
                 }
-                self.0.store.lock().stakes.on_unit_spent();
+                self.0.store.lock().stakes.of(path).on_unit_spent();
                 None
             }
         };
@@ -111,7 +111,7 @@ impl BlockReader {
         let mut store = self.0.store.lock();
         self.check()?;
         let (Verified { entry, bytes, .. }, _room) =
-            fetched.inspect_err(|_| store.stakes.give_back(Stake::Repeat))?;
+            fetched.inspect_err(|_| store.stakes.of(&path).give_back(Stake::Repeat))?;
         let key = self.key(&path, Some(entry), index);
         let held = store.blocks.get(&key);
         let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };

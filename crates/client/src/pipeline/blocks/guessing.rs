@@ -11,9 +11,10 @@ use crate::pipeline::store::Block;
 use super::{BlockReader, length_of};
 
 impl BlockReader {
-    pub(in crate::pipeline) fn limits(&self) -> Limits {
-        let (depth, room) = (self.1.depth(), self.most_bytes() as u64 / 2);
-        let stakes = &self.0.store.lock().stakes;
+    pub(in crate::pipeline) fn limits(&self, path: &SharePath) -> Limits {
+        let (depth, room) = (self.1.payer(path).depth(), self.most_bytes() as u64 / 2);
+        let mut store = self.0.store.lock();
+        let stakes = store.stakes.of(path);
         Limits {
             depth,
             room,
@@ -28,7 +29,8 @@ impl BlockReader {
         let (path, index) = (&block.0, block.1);
         let entry = self.1.cached_kind(path).and_then(|kind| kind.ok()?.file());
         // A file that this version has yet to prove is most likely as it was in the last.
-        let likely = entry.or_else(|| self.1.earlier_listings()?.get(path)?.0.kind().file());
+        let likely =
+            entry.or_else(|| self.1.payer(path).earlier_listings()?.get(path)?.0.kind().file());
         let (key, store) = (self.key(path, entry, index), &mut *self.0.store.lock());
         match store.stakes.guessed(&block) {
             Some(Guessed::Refused) => return false,
@@ -44,7 +46,7 @@ impl BlockReader {
             return true;
         }
         let room = self.0.memory.try_room(length_of(entry, index));
-        let room = room.filter(|_| store.stakes.guess(block, stake));
+        let room = room.filter(|_| store.stakes.of(&key.0).guess(block, stake));
         room.map(|room| drop(self.launch(store, &key, entry, Some(room)))).is_some()
     }
 

@@ -11,14 +11,15 @@ use countdown_content::FileEntry;
 use countdown_host::room::{Medium, memory_bytes};
 use countdown_model::refill::Terms;
 use countdown_model::{Refusal, SharePath};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use super::accounts::Accounts;
 use super::device_cache::DeviceCache;
 use super::forecast::Forecast;
 use super::memory::Memory;
 use super::spill::{self, Spill};
-use super::stake_log::StakeLog;
 use super::stakes::{Stake, Stakes};
 use super::store::{Evicted, Key, Origin, RECENT_BYTES, Store};
 use crate::outline::Purse;
@@ -65,13 +66,22 @@ impl Drop for Claim {
     }
 }
 
-impl Purse for Weak<Inner> {
+/// The stakes of one of a cache's capabilities, by its place.
+struct Account(Weak<Inner>, usize);
+
+impl Account {
+    fn with<T>(&self, work: impl FnOnce(&mut Stakes) -> T) -> Option<T> {
+        self.0.upgrade().map(|it| work(&mut it.store.lock().stakes.all[self.1]))
+    }
+}
+
+impl Purse for Account {
     fn take(&self) -> bool {
-        self.upgrade().is_some_and(|it| it.store.lock().stakes.take(Stake::Outline))
+        self.with(|it| it.take(Stake::Outline)) == Some(true)
     }
 
     fn give_back(&self) {
-        self.upgrade().inspect(|it| it.store.lock().stakes.give_back(Stake::Outline));
+        self.with(|it| it.give_back(Stake::Outline));
     }
 }
 
@@ -81,44 +91,54 @@ impl BlockReader {
 
     /// A cache of at most `most_bytes`, or one block if that is more. Needs a tokio runtime.
     pub fn new(capability: Capability, most_bytes: usize) -> Self {
-        let blocks = Self::uncounted(capability.clone(), most_bytes);
-        let inner = Arc::downgrade(&blocks.0);
-        tokio::spawn(async move {
-            if let (Ok(view), Some(inner)) =
-                (capability.leaf_status().ask_patiently().await, inner.upgrade())
-            {
-                inner.store.lock().stakes.on_status(&view);
-            }
-        });
+        let blocks = Self::uncounted(capability, most_bytes);
+        for (part, account) in blocks.accounts() {
+            tokio::spawn(async move {
+                if let Ok(view) = part.leaf_status().ask_patiently().await {
+                    account.with(|it| it.on_status(&view));
+                }
+            });
+        }
         blocks
     }
 
     /// Like [`Self::new`], but fails now if the capability is revoked or another device's. It also
     /// learns the count, so that the first reads can risk units too. Free.
     pub async fn start(capability: Capability, most_bytes: usize) -> Result<Self, Refusal> {
-        let (terms, status) =
-            tokio::join!(capability.terms(), capability.leaf_status().ask_patiently());
+        let asked = join_all(capability.each().iter().map(|it| it.leaf_status().ask_patiently()));
+        let (terms, views) = tokio::join!(capability.terms(), asked);
         let terms = terms?;
-        capability.leaf_status().check()?;
+        capability.access().check()?;
         let blocks = Self::uncounted(capability, most_bytes);
         blocks.0.terms.get_or_init(|| terms);
-        status.iter().for_each(|view| blocks.0.store.lock().stakes.on_status(view));
-        blocks.1.set_spare_units(blocks.0.store.lock().stakes.spare_units());
+        for ((part, account), view) in blocks.accounts().zip(views) {
+            view.iter().for_each(|view| _ = account.with(|it| it.on_status(view)));
+            part.set_spare_units(account.with(|it| it.spare_units()).unwrap_or(0));
+        }
         Ok(blocks)
     }
 
     fn uncounted(capability: Capability, most_bytes: usize) -> Self {
-        let log = capability.cache_dir().and_then(|it| StakeLog::open(it, capability.id()).ok());
         let inner = Arc::new(Inner {
             memory: Memory::new(most_bytes),
-            store: Mutex::new(Store::new(Stakes::new(log))),
+            store: Mutex::new(Store::new(Accounts::new(&capability))),
             forecast: Mutex::new(Forecast::new()),
             device: OnceLock::new(),
             device_uses: Arc::default(),
             terms: OnceLock::new(),
         });
-        tokio::spawn(watch_status(capability.clone(), Arc::downgrade(&inner)));
-        Self(inner, capability)
+        let blocks = Self(inner, capability);
+        for (part, account) in blocks.accounts() {
+            tokio::spawn(watch_status(part, account));
+        }
+        blocks
+    }
+
+    /// A handle of each capability, with its stakes.
+    fn accounts(&self) -> impl Iterator<Item = (Capability, Account)> {
+        self.1.each().iter().enumerate().map(|(place, part)| {
+            (part.in_manner_of(&self.1), Account(Arc::downgrade(&self.0), place))
+        })
     }
 
     /// From now on it shares whole blocks with all readers that use `folder`, and keeps there those that
@@ -170,18 +190,18 @@ impl BlockReader {
 
     /// The same cache, for another handle of the same capability, such as a fixed one.
     pub fn over(&self, capability: Capability) -> Self {
-        assert_eq!(capability.id(), self.1.id(), "a cache belongs to one capability");
+        assert!(capability.has_same_ids(&self.1), "a cache belongs to one capability");
         Self(self.0.clone(), capability)
     }
 
     /// The same cache, for a reader that stays in the present version for long. Once that is replaced,
     /// its upper folders are listed out of the sixteenth, so that unchanged files outlast a `prune`.
     pub async fn pinned(&self) -> Result<Self, Refusal> {
-        let version = self.1.fixed().await?;
-        if version.version().is_some() {
-            tokio::spawn(version.clone().outline(Arc::downgrade(&self.0)));
+        let pinned = self.over(self.1.fixed().await?);
+        for (part, account) in pinned.accounts().filter(|it| it.0.version().is_some()) {
+            tokio::spawn(part.outline(account));
         }
-        Ok(self.over(version))
+        Ok(pinned)
     }
 
     /// The bound on the cache.
@@ -191,18 +211,18 @@ impl BlockReader {
 
     /// Fails if the capability is known to be revoked.
     pub fn check(&self) -> Result<(), Refusal> {
-        self.1.leaf_status().check()
+        self.1.access().check()
     }
 
     /// Like [`Self::check`], but it also waits out a doubt. See [`crate::LeafStatus::confirm`].
     pub async fn confirm(&self) -> Result<(), Refusal> {
-        self.1.leaf_status().confirm().await
+        self.1.access().confirm().await
     }
 
     /// Completes when the capability is known to be revoked: about a second after the fact, or at
     /// the first read that a peer refuses.
     pub async fn revoked(&self) {
-        self.1.leaf_status().revoked().await;
+        self.1.access().revoked().await;
     }
 
     /// Whether the block that holds `offset` is in the cache.
@@ -239,7 +259,7 @@ fn length_of(entry: Option<FileEntry>, index: u64) -> u64 {
 }
 
 /// Reads from the cache reach no peer, so somebody must ask whether they should stop.
-async fn watch_status(capability: Capability, inner: Weak<Inner>) {
+async fn watch_status(capability: Capability, Account(inner, place): Account) {
     let status = capability.leaf_status();
     // A following capability is also told unasked.
     let announced = || async { capability.feed()?.versions.after(u64::MAX).await.err() };
@@ -253,7 +273,7 @@ async fn watch_status(capability: Capability, inner: Weak<Inner>) {
             answer = status.poll(&capability) => answer,
         };
         let Some(inner) = inner.upgrade() else { return };
-        answer.iter().for_each(|view| inner.store.lock().stakes.on_status(view));
+        answer.iter().for_each(|view| inner.store.lock().stakes.all[place].on_status(view));
     }
     if let Some(inner) = inner.upgrade() {
         let mut store = inner.store.lock();
