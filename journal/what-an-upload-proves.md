@@ -34,3 +34,13 @@ Only this design was built.
 | Shrunk, with its time put back | Old | Fails | The new bytes |
 
 So the page reads streams. That was not enough for a dropped file, whose stream keeps its first size: the test found that, and the page now asks its entry for the size again. Safari gets slices of large files, as it may read a stream ahead without a bound. That is a precaution: no other browser was tried.
+
+## What it costs
+
+Each file is read three times, not once. These are single runs of a test build, in headless Chromium on loopback, with files in memory, on four crowded cores.
+
+| Upload | Reading | Sending | Checking | Delivered after |
+|---|---|---|---|---|
+| 300 MB, release 0.8 (a release build) | | 8 s | | 11 s |
+| 300 MB | 4 s | 9 s | 2 s | 19 s |
+| 5,000 files of 20 kB, over plain HTTP | 17 s | 42 s | 16 s | 86 s |
