@@ -85,15 +85,15 @@ impl Pruning<'_> {
             true => Vec::new(),
             false => match client.claims(name.clone()).await {
                 // It has never been a mirror.
-                Err(Refusal::Denied(_)) => Vec::new(),
+                Err(Refusal::Denied(_) | Refusal::Removed) => Vec::new(),
                 claims => claims?,
             },
         };
         let unpruned = match kept.is_empty() {
             true => Vec::new(),
             false => match unpruned(client, (name, owner), &[SharePath::root()], u32::MAX).await {
-                // The device that appointed this mirror is an owner no more.
-                Err(Refusal::Denied(_)) => Vec::new(),
+                // The device that appointed this mirror is an owner no more, or was removed.
+                Err(Refusal::Denied(_) | Refusal::Removed) => Vec::new(),
                 unpruned => unpruned?,
             },
         };
