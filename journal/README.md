@@ -9,7 +9,7 @@ Older entries call a leaf's depots its *homes*, a reader's stakes its *allowance
 |---|---|
 | Start here | [The ten entries to read first](../CONTRIBUTING.md#read-first), [prior art, and where we depart](prior-art.md), [the baseline](baseline.md), [a shorter manual](a-shorter-manual.md), what was moved out of it on [reading](moved-from-the-manual-of-reading.md) and on [publishing](moved-from-the-manual-of-publishing.md) |
 | Rules since 0.8 | [Format 10](format-10.md), [what a log reaches must load](what-a-log-reaches-must-load.md), [taking previews out](taking-previews-out.md), [deleting needs proof](deleting-needs-proof.md), [asking for a copy](asking-for-a-copy.md), [a time names one version](a-time-names-one-version.md), [one way to the disk](one-way-to-the-disk.md), [deliveries replace only published bytes](deliveries-replace-published-bytes.md), [they read a disk as `share` does](deliveries-read-a-disk-as-share-does.md), [submitted work stays until it is mirrored](submitted-work-stays-until-mirrored.md), [each part for itself](each-part-for-itself.md), [what an upload proves](what-an-upload-proves.md), [waits that hold up one share](waits-that-hold-up-one-share.md) |
-| Testers since 0.8 | [The core, the clients and the operator's tools](testers-after-0-8.md) |
+| Testers since 0.8 | [The core, the clients and the operator's tools](testers-after-0-8.md), [a second reading of changed tests](second-reading-after-0-8.md) |
 | The main job since 0.7 | [Where the time goes, at full size](where-the-time-goes.md), [timed against 0.7](starts-load-and-sites-timed.md), [stamps on reads](stamps-on-reads.md), [credit at birth](credit-at-birth.md), [admission](admission.md), [sick disks](sick-disks.md), [sites](sites.md), [long links](sites-long-links.md), [routes through a neighbour](routes-through-a-neighbour.md), [one cache for a device](one-cache-for-a-device.md), [reads that go on](reads-that-go-on.md), [a private view](a-private-view.md), [dates in tables](dates-in-tables.md), [a mirror's first copy](a-mirrors-first-copy.md), [a lab that can judge overload](a-lab-that-can-judge-overload.md), [the changed tests, read again](second-reading-of-starts-and-load.md) |
 | Its second pass | [Timed against 0.7](second-pass-timed.md), [pacing a crowd](pacing-a-crowd.md), [overlapping syncs](overlapping-syncs.md), [the hops of a start](hops-of-a-start.md), [checks of credit](checks-of-credit.md), [copies beside reads](copies-beside-reads.md), [several windows](several-windows.md), [an orderly stop](an-orderly-stop.md), [one packet each way](one-packet-each-way.md), [faults among windows and previews](faults-among-windows-and-previews.md), [its changed tests, read again](second-reading-of-size-and-history.md), [two failures in a crowded run](two-failures-in-a-crowded-run.md), [tools beside their floor](tools-beside-their-floor.md) |
 | Its third pass | [A swamped reader](a-swamped-reader.md), [what each of the scheduler's rules is worth](what-each-rule-is-worth.md), [the tools, timed again](tools-of-this-release.md), [a folder that is behind](a-folder-that-is-behind.md), [the timers that came after 0.7](timers-since-0.7.md), and its testers: [absence](absence-second-reading.md), [editing](a-second-week-of-editing.md), [a node and commands](testing-a-node-and-waiting-commands.md), [a newcomer](a-newcomers-trial.md) |
