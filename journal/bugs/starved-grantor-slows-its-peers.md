@@ -21,3 +21,5 @@ A peer that pulses keeps to one grantor until that one is silent, and its patien
 ## Test
 
 `one_starved_follower_makes_few_reads_late` in `crates/grantor/tests/group/fleet` is expected to fail. With the surge only one second after the starving began, its seed did not show the bug.
+
+It once passed, and so failed CI. Two runs of one binary agreed for two seconds and then parted, so the seed does not fix every choice. What else chooses was not found; the test of 400 peers with no starved grantor replayed exactly, twice. In one the peers had left the starved follower before the surge, with 0.007% late, and in the other 3.6% were. Both had over 0.6% late in the calm before. So the test now asks the same of that calm, and a p99 of 60 ms of the surge.

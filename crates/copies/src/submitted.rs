@@ -27,7 +27,7 @@ impl Record {
 }
 
 impl Fetched {
-    /// The files that the copy last had as it [delivered](Record::is_unmirrored) them. In order.
+    /// The files that the copy last had as it delivered them. In order.
     pub fn unmirrored(&self) -> Vec<SharePath> {
         let is_unmirrored = |path: &&SharePath| match self.contents(path)[..] {
             [only] => {

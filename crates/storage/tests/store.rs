@@ -53,7 +53,9 @@ async fn snapshot_bytes(store: &Store) -> Option<Vec<u8>> {
 }
 
 fn files_with_data(image: &Image) -> Vec<String> {
-    let files = image.0.iter().filter(|(name, bytes)| *name != "spare" && !bytes.is_empty());
+    let files = image.0.iter().filter(|(name, bytes)| {
+        *name != "spare" && !(name.starts_with("preview-") && bytes.is_empty())
+    });
     files.map(|(name, _)| name.clone()).collect()
 }
 
