@@ -20,6 +20,8 @@ Rot is known by other bytes under the same stamp. A `chmod` or a rename changes 
 
 Calling both damage was built, and taken back. It passed this bug's script. But a file that was edited in place, with its size and date kept, was then called damaged: `share` exited with 0, and a read of it exited with 7.
 
+It was built once more for exFAT and sshfs alone, in 6ad5e3f9, as a question that `touch` answers. That held the rot. But it also held each ordinary `cp -p` of a take with the same size and date, even beside a watch that had seen the write, and so failed `share_and_a_watch_notice_an_overwrite_that_keeps_the_size_and_the_only_time`. It was taken back too.
+
 A note of the stamp under which a read met the damage would mend the case where a read comes first. That was not built.
 
 ## Fix
@@ -44,14 +46,12 @@ Those are three runs each of a test build, on a busy machine. The first row is w
 
 If the folder's disk has a clock that is ahead of the home's, a file that was published within that lead is sought only as by the first fix.
 
-On exFAT and sshfs, other bytes under a path's old size and date are held too, unless another changed or lost path had those bytes, as in a renumbering. The inode takes no part, as those disks number their files anew at each mount. An edit that keeps the date costs a `touch` there.
-
-**Left:** tmpfs, and a rotten file that is also renamed on exFAT or sshfs. And a rename or `chmod` before the first `share` by release 0.8.
+**Left:** tmpfs, exFAT and sshfs. And a rename or `chmod` before the first `share` by release 0.8.
 
 ## Why the rest has no fix
 
-On tmpfs an ordinary write through a mapping changes the bytes and no stamp. That is all that rot does, so the question would be asked of every such edit. Before the first `share` by release 0.8 the inode was not stored.
+On those three disks a write through a mapping, or one that puts the date back, changes the bytes and no stamp. That is all that rot does, and calling both damage was built and failed. Before the first `share` by release 0.8 the inode was not stored.
 
 ## Test
 
-`tests/cli/publishing/held_files.rs` has five kinds of change, three moves under `--path`, a watch, and the twins. `tests/cli/copies/disks.rs` has exFAT. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` rots a file on tmpfs, and is expected to fail.
+`tests/cli/publishing/held_files.rs` has five kinds of change, three moves under `--path`, a watch, and the twins. `scripts/known-bugs/writes/rot-with-a-new-stamp-is-published.py` rots a file on tmpfs, and is expected to fail.

@@ -47,6 +47,7 @@ fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
 }
 
 #[test]
+<<<<<<< ours
 fn a_submit_from_exfat_splits_no_folder_by_case_and_changes_no_mode() {
     let cluster = Cluster::new();
     crate::true_copies::shell(
@@ -84,6 +85,8 @@ fn other_bytes_under_the_same_size_and_date_on_exfat_are_held_unless_they_were_m
 }
 
 #[test]
+=======
+>>>>>>> theirs
 fn a_mirror_gives_no_share_the_store_of_one_whose_name_differs_only_in_case() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("cut", 9)]);

@@ -45,26 +45,12 @@ impl Comparison<'_> {
         let changed =
             changed.filter_map(|(path, _)| Some((path.clone(), last.copy_of(path).ok()??)));
         let mut earlier = HashMap::<_, Vec<_>>::new();
-        let (mut paths, mut hashes) = (HashSet::new(), HashSet::new());
         for (path, FileCopy { entry, spot }) in
             changed.chain(self.former_names(&last, (run, scan), only))
         {
-            let look = (entry.size, entry.attributes.modified);
-            paths.insert((look, path.clone()));
-            hashes.insert((look, entry.hash));
             let Some(inode) = spot.inode else { continue };
             let file = (inode.file(), entry.size, entry.attributes.modified);
             earlier.entry(file).or_default().push((path, inode, entry.hash));
-        }
-        // A disk with one time shows no write that keeps the date, and numbers its files anew at each mount.
-        for item in scan.files().filter(|it| it.status.has_one_time()) {
-            let look = (item.status.size, Some(item.status.modified));
-            if paths.contains(&(look, item.path.clone()))
-                && item.copy.as_ref().is_some_and(|it| !hashes.contains(&(look, it.entry.hash)))
-                && self.paths[&item.path].folder != self.paths[&item.path].newest
-            {
-                self.held.insert(item.path.clone(), Hold::Rotten);
-            }
         }
         for item in scan.files().filter(|it| !earlier.is_empty() && !it.status.has_one_time()) {
             let Status { inode, size, modified, .. } = item.status;
