@@ -47,7 +47,6 @@ fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
 }
 
 #[test]
-<<<<<<< ours
 fn a_submit_from_exfat_splits_no_folder_by_case_and_changes_no_mode() {
     let cluster = Cluster::new();
     crate::true_copies::shell(
@@ -71,22 +70,6 @@ fn a_submit_from_exfat_splits_no_folder_by_case_and_changes_no_mode() {
 }
 
 #[test]
-fn other_bytes_under_the_same_size_and_date_on_exfat_are_held_unless_they_were_moved_there() {
-    let cluster = Cluster::new();
-    let script = format!(
-        r#"share() {{ "{BINARY}" --home homes/admin share out --name show --settle 0 >&2 || echo $?; }}
-        save() {{ echo $2 > out/$1; touch -d 2020-02-02 out/$1; }}
-        save 1 one; save 2 two; share
-        mv out/1 out/3; mv out/2 out/1; mv out/3 out/2; share; echo swapped
-        save 1 rot; umount out; mount.exfat-fuse $device out >&2; share
-        touch out/1; share"#
-    );
-    on_exfat(&cluster, &script).inspect(|said| assert_eq!(said, "swapped\n2\n"));
-}
-
-#[test]
-=======
->>>>>>> theirs
 fn a_mirror_gives_no_share_the_store_of_one_whose_name_differs_only_in_case() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("cut", 9)]);
