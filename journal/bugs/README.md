@@ -14,44 +14,98 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
+- [A busy share outruns the look-up of a path](busy-share-outruns-a-look-up.md)
+- [`diff` confirms a tag that the holder may not see](diff-confirms-a-hidden-tag.md)
+- [A full home fails a large edit grant](full-home-fails-a-large-edit-grant.md)
 - [A removal that failed can undo another device's later addition](late-removal-undoes-anothers-addition.md)
+- [A write capability of release 0.7 gains the right to delete](old-write-grant-gains-deletion.md)
+- [Revocations by path end each other's look-ups](path-revocations-end-each-others-look-ups.md)
+- [A renewal empties a holder's `log`](renewal-empties-a-holders-log.md)
 - [A renewal of a grant strands the units that a paused peer gives back](renewal-strands-a-paused-peers-units.md)
+- [`revoke --path` spares the target of a link that release 0.7 deleted](revoke-spares-an-old-links-target.md)
+- [`revoke --path` of a folder spares what its links show](revoke-spares-what-a-folder-of-links-shows.md)
 - [A later delegation takes the leaves of a team's members](second-delegation-denies-a-team.md)
+- [`tree` and `audit` of an edit capability leave out its writers](tree-and-audit-hide-an-edit-capabilitys-writers.md)
 - [A holder can make a mirror fetch without paying, for as long as it likes](unpaid-fetches-have-no-bound.md)
 
 ### Counts, windows and refills
 
+- [A delegated pass ignores a team's size](delegated-passes-ignore-a-teams-size.md)
+- [One crash uses up `--passes` under several windows](one-crash-uses-up-passes-with-windows.md)
+- [One member's windows shut the others out](one-members-windows-shut-out-another.md)
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
+
+### Grantors
+
+- [Each replaced grantor costs the leader 25 sockets](each-replaced-grantor-costs-25-sockets.md)
+- [An election on a full network never ends](election-on-a-full-network-never-ends.md)
+- [Idle peers lock readers out](idle-peers-lock-readers-out.md)
+- [A rebooted learner hides its later entries](rebooted-learner-hides-its-later-entries.md)
+- [`grantor require` leaves no row in the audit](require-leaves-no-audit-row.md)
+- [A returning grantor needs the memory of two ledgers](returning-grantor-needs-two-ledgers-of-memory.md)
 
 ### Backups and restores
 
 - [After a restore, what an absent owner withdrew or excluded can get out](absent-owner-loses-its-say.md)
+- [After a restore, one `get --path` spoils a folder's record](get-after-a-restore-spoils-the-record.md)
+- [The guide to a lost server drops confirmed frames](lost-server-guide-drops-confirmed-frames.md)
+- [The guide to a lost server fails if the share has a second owner](lost-server-guide-fails-with-a-second-owner.md)
 - [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
+- [After a restore, an old copy brings back a deleted file](old-copy-brings-back-a-file-after-a-restore.md)
+- [A rehearsal deletes the real group's staged files](rehearsal-deletes-real-deliveries.md)
+- [A restore drops a tag, and a prune takes its version](restore-drops-a-tag-and-prune-takes-it.md)
+- [After a restore, old drafts undo the work since the backup](restore-lets-old-drafts-undo-work.md)
+- [A standing `--allow-revert` drops a lost owner's version](standing-allow-revert-drops-a-version.md)
+- [After a restore, `tag` names the backup's version](tag-after-a-restore-names-the-backup.md)
+- [Going back to release 0.7 publishes deleted files](way-back-publishes-deleted-files.md)
 
 ### Publishing and excludes
 
+- [Catching up frees the copy of a deleted file](catching-up-frees-a-deleted-files-copy.md)
 - [A conflict holds back the whole version, and stalls a watch](conflict-holds-back-all.md)
 - [Sharing again does not mend a damaged record that has folders of two releases](mixed-version-is-not-mended.md)
 - [A moved folder of release 0.6 cannot undo its own deletion](moved-folder-of-0-6-cannot-undo.md)
 - [A file behind an excluded link that came and went is published](passing-link-protects-nothing.md)
+- [A private `.countdownignore` stops a `revert`](private-ignore-file-stops-a-revert.md)
 - [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A build that makes its directory again is refused](remade-directory-is-refused.md)
+- [A shot's new name publishes what was excluded in it](renamed-shot-publishes-its-bids.md)
 - [Rot is published as an edit if the stamp has changed too](rot-with-a-new-stamp-is-published.md)
 - [A scratch folder's emptying can pass for deletions](scratch-folder-passes-for-a-trim.md)
+- [A second owner cannot share beside a farm](second-owner-cannot-share-beside-a-farm.md)
+- [`share` dismisses the only peer that has the other folders](share-dismisses-the-only-copy.md)
+- [A template lets another client's folder into a share](template-lets-another-show-in.md)
 
 ### Watching, and finished files
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
+- [A new empty file stops the receiver's watch](new-empty-file-stops-the-receivers-watch.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
 - [Half of a file is published if its writer cannot be seen](reopened-file-published-half.md)
 - [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 
 ### Full mirrors
 
+- [A sound earlier publisher fails `/health`](earlier-publisher-fails-health-and-verify.md)
+- [An export joins two folders that differ in case](export-joins-two-folders.md)
+- [An export of an old version says nothing](export-of-an-old-version-says-nothing.md)
+- [An export onto exFAT stops at the first link](export-stops-at-a-link.md)
+- [`mirror export --earlier-takes` writes an older take than it has](export-writes-an-older-take.md)
+- [An export writes a draft that was never published](export-writes-an-unpublished-draft.md)
+- [A store that was full exports an old version](full-store-exports-an-old-version.md)
+- [`leave` hides the loss of the newest version](leave-hides-the-newests-loss.md)
 - [A removal dismisses the only copy of a whole folder that was deleted](leaver-takes-the-only-mirror.md)
 - [A mirror that release 0.6 narrowed does not get its earlier versions back](narrowing-by-0-6-hides-earlier-versions.md)
+- [After a restore or a lost server, a mirror's limit binds nobody](new-sponsor-escapes-a-mirrors-limit.md)
+- [An older home disowns its store](older-home-disowns-its-store.md)
+- [A partial mirror blocks the addition of a full one](partial-mirror-blocks-a-full-one.md)
+- [Revocations by path stall a mirror](path-revocations-stall-a-mirror.md)
 - [A mirror's last copy cannot be granted after a prune by release 0.6](prune-of-0-6-hides-the-last-copy.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
+- [A repeated export keeps a wrong mode](repeated-export-keeps-a-wrong-mode.md)
+- [A store exports the version that was reverted](store-exports-a-reverted-version.md)
+- [`tag` counts the shared folder while its publisher is off](tag-counts-the-shared-folder.md)
+- [`tag` fills a mirror that only serves](tag-fills-a-mirror-that-only-serves.md)
 
 ### On-demand mirrors
 
@@ -61,6 +115,7 @@ Those are model-labelled.
 
 ### Pruning and unsharing
 
+- [The group forgets that a mirror holds a version which repeats an expired one](expiry-takes-a-repeated-version.md)
 - [A prune cannot drop only some versions of an inherited store](inherited-versions-fail-a-prune.md)
 - [A prompt `prune` refuses a pinned reader's unchanged files](prompt-prune-refuses-unchanged-files.md)
 - [A prune on another device leaves a receiver serving replaced files](prune-elsewhere-leaves-files-served.md)
@@ -75,21 +130,38 @@ Those are model-labelled.
 ### The client, and its choice of a peer
 
 - [Single jobs of a farm wait 300 to 800 ms while its mirrors are cold](cold-farm-holds-single-jobs.md)
+- [A killed `purge-cache` leaves revoked blocks](killed-purger-leaves-revoked-blocks.md)
 - [A lying peer can shorten a listing that takes the last unit](last-listing-is-not-checked.md)
 - [Where reads still miss the 200 ms](late-reads.md)
 - [Lost packets after a cut keep a read going for over 10 s](losses-after-a-cut-prolong-a-read.md)
+- [A slow home keeps revoked blocks](slow-home-keeps-revoked-blocks.md)
+- [An upgrade under a running mount leaves its blocks](upgrade-leaves-cached-blocks.md)
+- [A used-up grant blocks a later, narrower one](used-up-grant-blocks-a-later-narrower-one.md)
 
 ### Downloads
 
+- [A colleague's edit takes the last copy of a lost submission](colleagues-edit-takes-a-lost-submission.md)
 - [`--passes 1` runs out if a job runs `get` once for each file](get-for-each-file-runs-out.md)
 - [On FAT or FUSE, `get` takes a user's true copy for its own](get-takes-a-true-copy-on-fat.md)
+- [A killed `get` keeps a wrong mode](killed-get-keeps-a-wrong-mode.md)
 
 ### The mount, and `run`
 
 - [A bound file of a following mount goes stale](bound-file-goes-stale.md)
 - [A cut of links outside a mount plays short after a refusal](cut-outside-a-mount-plays-short.md)
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
+- [A hung home lets a device go back a version](hung-home-lets-a-device-go-back.md)
+- [After a hung home, `make` misses a change](hung-home-makes-make-miss-a-change.md)
+- [A job of `run` loses its huge pages](job-loses-its-huge-pages.md)
 - [A job that changes to another user cannot write its output](job-of-another-user-cannot-write.md)
+- [The kept output of a failed private job cannot be put](kept-private-output-cannot-be-put.md)
+- [The job of a killed `run --private` reads on](killed-private-job-reads-on.md)
+- [`make` misses a change that another job saw first](make-misses-a-change-that-a-neighbour-saw.md)
+- [After a power cut, `make` misses a change](power-cut-makes-make-miss-a-change.md)
+- [A private job in a rootless container cannot rename a folder](private-job-cannot-rename-a-folder.md)
+- [A private job loses its folder, and `run` exits with 0](private-job-loses-its-folder.md)
+- [A private job needs a peer and a unit to create a file](private-job-needs-a-peer-to-write.md)
+- [`run` aborts under a roomy limit on address space](run-aborts-under-a-roomy-limit.md)
 - [A suspended mount holds its callers](suspended-mount-holds-its-callers.md)
 - [`run` delivers half a file if the job hides its writer's failure](unseen-failure-delivers-half.md)
 - [`MAP_POPULATE` of a refused file hangs if the mount may not signal the program](unsignalled-mapping-hangs.md)
@@ -98,8 +170,12 @@ Those are model-labelled.
 
 - [A playlist with absolute addresses loses the ranges of a changed file](absolute-playlist-loses-ranges.md)
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
+- [Listings pass a gateway's bound on memory](listings-pass-the-gateways-memory.md)
+- [WebDAV clients other than rclone get wrong answers](other-webdav-clients-get-wrong-answers.md)
 - [rclone is refused a large file that has changed, unless it uses one stream](rclone-cannot-split-a-changed-file.md)
 - [`rclone sync --checksum` keeps an old frame, and says nothing](rclone-checksum-keeps-a-retake.md)
+- [rclone keeps renumbered frames](rclone-keeps-renumbered-frames.md)
+- [Every second `rclone sync` deletes files with control codes in their names](rclone-sync-deletes-every-second-time.md)
 - [A download that another device began can join two versions](resume-from-another-device-joins-versions.md)
 
 ### Python
@@ -109,14 +185,41 @@ Those are model-labelled.
 - [A third party's layer skips bytes when a refused read is repeated](foreign-layer-skips-after-a-refusal.md)
 - [Forked workers each pay for the same block](forked-workers-use-up-passes.md)
 - [A Python lender's loan stays live if its home is lost](lost-lender-keeps-its-loan.md)
+- [The next job's grant stops a Python job](next-jobs-grant-stops-a-python-job.md)
+- [fsspec cannot write under an edit capability](python-cannot-write-under-an-edit.md)
+- [Python denies a range of frames that was widened](python-denies-a-widened-range-of-frames.md)
+- [Python finds a revoked shot absent behind a link](python-finds-a-revoked-shot-absent-behind-a-link.md)
 - [A delivery does not see a program or a native pool that is between two files](unknown-worker-is-delivered-half.md)
 
 ### Writes
 
 - [`submit` brings back old bytes once the group has dropped their trace](another-owners-trace-is-dropped.md)
+- [Cleared renders stop every `submit`](cleared-renders-stop-every-submit.md)
+- [`submit --dry-run` misses a conflict](dry-run-misses-a-conflict.md)
+- [An edit of a file that is now excluded blocks `submit`](excluded-edit-blocks-submit.md)
+- [A folder of one file undoes a colleague's fix](folder-of-one-file-undoes-a-fix.md)
+- [A `get` beside a `submit` undoes its deletion](get-beside-submit-republishes-a-deletion.md)
+- [A new server drops a submission that was published](heir-drops-a-published-submit.md)
 - [A new receiver refuses a retake while the first is off](heir-of-a-stopped-receiver-refuses-retakes.md)
 - [What a killed receiver has set aside passes for its owner's deletion](killed-catch-up-passes-for-a-deletion.md)
+- [A killed `put` conflicts with itself](killed-put-conflicts-with-itself.md)
+- [A killed `receive` sends files to the old folder](killed-receive-sends-files-to-the-old-folder.md)
+- [An old copy undoes the artist's own submission](laptop-copy-undoes-own-submit.md)
+- [A large delivery stops the other writers](large-delivery-stops-other-writers.md)
+- [A message leaks if a submission has two receivers](message-leaks-over-two-receivers.md)
+- [One version from a second owner slows every delivery](one-foreign-version-slows-every-delivery.md)
+- [An artist's own work passes for another share's](own-work-passes-for-another-shares.md)
+- [`put --replace` from a `cp -r` of a fetched folder overwrote a colleague's work](put-from-a-copied-folder-overwrites.md)
+- [Refused submits leave their files on the server](refused-submits-fill-the-server.md)
+- [A draft from a backup overwrites a colleague's work](restored-draft-overwrites-a-colleague.md)
+- [A retake conflicts with its writer's own take](retake-conflicts-with-its-own-take.md)
+- [A shorter retake keeps the old tail with no word](retake-keeps-a-silent-tail.md)
 - [On exFAT through FUSE, a save in the instant before a delivery's rename is lost](save-at-a-plain-rename-is-lost.md)
+- [A second device repeats a deletion that was reverted](second-device-undoes-a-revert.md)
+- [`submit` publishes a copy of a deleted file](submit-brings-back-a-copied-file.md)
+- [`submit` of a renamed shot publishes what was excluded in it](submit-of-a-renamed-shot-publishes-its-bids.md)
+- [`submit` refuses a folder of a container's image](submit-refuses-a-folder-of-the-image.md)
+- [`submit --wait` fails for a colleague's later edit](submit-wait-fails-for-a-colleagues-edit.md)
 - [`submit` asks about a file that both the folder and the share have lost](submit-waits-for-a-share.md)
 - [A backup that lacks a colleague's new file can pass for its deletion](undated-backup-passes-for-a-deletion.md)
 - [An ignore file that no version holds stops `put`](unpublished-ignore-file-stops-put.md)
@@ -124,8 +227,24 @@ Those are model-labelled.
 ### Teams and links
 
 - [A browser hides part of a folder from the upload page](browser-hides-part-of-a-folder.md)
+- [The checksums name files that the browser has renamed](browser-renames-files-of-the-checksums.md)
+- [A folder's checksums cover only one level](checksums-cover-one-level.md)
 - [Many paused viewers hold up a link's other listings](paused-viewers-hold-many-listings.md)
 - [A readmitted device's running gateways and mounts stay revoked](readmitted-gateway-stays-revoked.md)
+- [Small faults of the portal's pages](small-faults-of-the-portals-pages.md)
+- [An upload is refused after it is sent](upload-is-refused-after-it-is-sent.md)
+- [An upload lacks room that its page shows](upload-lacks-room-that-the-page-shows.md)
+- [An upload is admitted on units that another is about to spend](upload-overlooks-one-in-hand-over.md)
+- [The upload page points to files that are not yet in the folder](upload-page-points-to-files-not-yet-placed.md)
+- [The upload page shows an old state](upload-page-shows-an-old-state.md)
+- [`usage --by-team` loses a former member](usage-by-team-loses-a-former-member.md)
+- [wget saves the link's own folder under another Unicode spelling](wget-respells-the-links-own-folder.md)
+
+### The command line
+
+- [`diff` and `log` of a wrong path say that nothing changed](diff-of-a-wrong-path-says-no-change.md)
+- [`log` asks only three mirrors](log-asks-only-three-mirrors.md)
+- [A used-up grant blocks `log` and `diff`](used-up-grant-blocks-log-and-diff.md)
 
 ## Limits
 
@@ -134,6 +253,10 @@ Those are model-labelled.
 - [Clones of one machine can prove each other dead](clones-prove-each-other-dead.md)
 - [A mirror that reads a grantor's disk can forge claims](forged-claims.md)
 - [Units that came back went to peers that had frozen while they waited](frozen-peers-get-returned-units.md)
+
+### Grantors
+
+- [Rot in the log's last frame passes for a torn write](rot-in-the-last-frame-passes-for-a-torn-write.md)
 
 ### Watching, and finished files
 
@@ -183,6 +306,7 @@ Those are model-labelled.
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
 - [Transferred shares counted against a quota that nobody could raise](heir-cannot-raise-quota.md)
 - [Taking back a top-up revoked a job that had used none of it](idle-top-up-revokes-job.md)
+- [A killed `grant --edit` leaves some of its holders live](killed-edit-grant-leaves-a-part-live.md)
 - [A killed `delegate` leaves a loan that nobody knows](killed-loan-stays-live.md)
 - [A late `mirror add` undid `revoke --holder`](late-packet-undoes-revoke-holder.md)
 - [A late `receive`, `limit`, `invite` or removal undid a later command](late-setting-undoes-a-later-one.md)
@@ -222,6 +346,7 @@ Those are model-labelled.
 - [`remove` missed a mirror that `owners --remove` had kept](remove-misses-once-kept-mirror.md)
 - [`mirror remove` did not say that it took a version's last mirror](remove-of-last-holder-is-silent.md)
 - [`remove` dismissed the only mirror of a granted version, and did not say so](remove-takes-granted-version.md)
+- [The windows that a removed owner added stay](removed-owners-windows-stay.md)
 - [A loan that was renewed outlived Python's block](renewed-loan-stays-live.md)
 - [A repeated `owners --remove` ended a grant that was being renewed](repeat-ends-renewing-grant.md)
 - [A repeated `mirror add` took a former publisher's mirror away with the leaver](repeat-takes-former-publishers-mirror.md)
@@ -241,6 +366,7 @@ Those are model-labelled.
 - [`revoke --share --path --wait` said 0 outstanding while the paths could be read](revoke-by-path-wait-too-early.md)
 - [`revoke ID --wait` succeeded after a renewal, and the holder read on](revoke-misses-renewal.md)
 - [Revoking the fastest capability in `top` did not stop a job with several windows](revoked-window-spares-its-job.md)
+- [Revoking a window of a renewed job ends nothing](revoking-a-renewed-window-ends-nothing.md)
 - [`revoke --path` of numbered folders also revokes what their links lead to](revoking-numbered-folders-ends-other-grants.md)
 - [The Rust client gave writes where it was asked for reads](rust-client-mixes-kinds-of-count.md)
 - [A second `remove --transfer-to` named a new heir and changed nothing](second-transfer-is-untrue.md)
@@ -284,6 +410,7 @@ Those are model-labelled.
 - [Link pass misses folders](link-pass-misses-folders.md)
 - [Link passes miss linked files](link-passes-miss-linked-files.md)
 - [A peer whose checks were lost never checks again](lost-checks-end-all-checks.md)
+- [`access --low` is wrong after a renewal or a lost top-up](low-counts-are-misreported.md)
 - [Parked reads waited up to a second beside free units](o18-parked-read-waits.md)
 - [A used-up ceiling was called unavailable](o20-exhausted-called-unavailable.md)
 - [Passes run out after stat](passes-run-out-after-stat.md)
@@ -317,6 +444,7 @@ Those are model-labelled.
 - [Each cut slowed the answer to the next](cuts-slow-the-next-election.md)
 - [A deposed leader's status can show it leading its successor's term](deposed-leader-shows-the-next-term.md)
 - [A grantor that has yet to replay its log can be elected](emptied-grantor-leads-and-stalls.md)
+- [`finish-upgrade` compares releases and not formats](finish-upgrade-ignores-formats.md)
 - [One member's flood of revocations stopped all commands, and its own removal](flooder-cannot-be-removed.md)
 - [A restarted follower can be elected while it catches up](follower-elected-while-catching-up.md)
 - [A disk that was full for a moment stopped a recovery for good](full-disk-stops-recovery.md)
@@ -339,19 +467,24 @@ Those are model-labelled.
 - [An old copy of a grantor's home waits for a leader that is its own twin](old-home-waits-for-a-leader-that-is-its-twin.md)
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
 - [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
+- [A failed start of release 0.7 drops acknowledged revocations](old-program-drops-previews.md)
 - [An old copy of a sole voter joined the group with entries of its own](old-sole-voter-joins-with-its-own-entries.md)
 - [An old copy of a sole voter undoes a revocation in a group of three](old-sole-voter-undoes-a-revocation.md)
 - [One delegation stopped the group](one-delegation-stops-the-group.md)
 - [One grant for copying stopped the group](one-mirror-grant-stops-the-group.md)
 - [A peer's start stopped the group](peer-start-stops-the-group.md)
+- [A preview forgets a move, and an old home undoes a revocation](preview-forgets-a-move.md)
 - [After a power cut, members waited for one that ran and knew none of them](rebooted-members-wait-for-running-one.md)
 - [A recovering member did not store the start of a newcomer that it did not know](recovering-member-forgets-newcomers-start.md)
 - [A recovering grantor waited 3 s for a leader that needed it](recovery-waits-for-a-lone-leader.md)
+- [`grantor require` leaves a ledger that no grantor can load](require-makes-the-ledger-unreadable.md)
 - [Most commands that end access waited behind a crowd](revoke-waits-behind-a-crowd.md)
 - [The routes left out the one good copy](routes-leave-out-the-good-copy.md)
+- [A grantor with no room for a snapshot adds a log file each second](short-disk-adds-a-log-file-each-second.md)
 - [A follower that lost power amid a greeting stayed behind for 3 s](silent-greeting-delays-a-follower.md)
 - [A very slow grantor is sent one snapshot after another](slow-member-gets-snapshot-after-snapshot.md)
 - [One bad byte in the leader's snapshot kept an emptied member out](snapshot-rot.md)
+- [A sole voter loses a promotion that it has sent, and a copy of it undoes a revocation](sole-voter-loses-a-promotion-that-it-sent.md)
 - [`status` exited 0 while it showed every grantor as `recovering`](status-shows-recovering-and-succeeds.md)
 - [`status` shows two leaders after a leader's disk hangs](status-shows-two-leaders.md)
 - [A stored grant stopped every leader](stored-grant-stops-every-leader.md)
@@ -380,6 +513,7 @@ Those are model-labelled.
 - [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
 - [After a restore, a job passed over another owner's still later work](path-passes-over-still-later-work.md)
 - [After a restore, a job passes over later work that no serving peer has](path-passes-over-unmirrored-work.md)
+- [After a restore, `prune --keep` counts versions that do not exist](prune-after-a-restore-keeps-too-few.md)
 - [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
 - [`mirror list` forgets later work once its mirror publishes](publishers-later-work-is-not-listed.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
@@ -447,6 +581,7 @@ Those are model-labelled.
 - [After a restore, `share` advises deleting a mirror's only copy of later work](share-advises-deleting-later-work.md)
 - [A home from a snapshot answers for excludes that it never saw](snapshot-answers-for-a-later-exclude.md)
 - [`unshare` says that it freed a copy in a store of another group](unshare-counts-a-copy-that-stays.md)
+- [After a restore, the removal of an untrusted owner does not name its mirror](untrusted-leavers-mirror-is-not-named.md)
 - [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
 - [After a restore, `grant --writes` succeeded before any `share`](writes-granted-before-the-first-share.md)
 
@@ -486,6 +621,7 @@ Those are model-labelled.
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [A withdrawn or withheld file that is copied to a new name is published](copy-of-a-withdrawn-file-is-published.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
+- [A name from a Mac is taken for absent by the publisher and the receiver](decomposed-name-is-taken-for-absent.md)
 - [A job's deleted copies stay in the share, with exit 0](deleted-copies-stay-with-exit-0.md)
 - [A deleted duplicate makes a job's folder pass for emptied](deleted-duplicate-passes-for-an-emptying.md)
 - [On FUSE, a deleted file was published under a hidden name](deleted-file-is-published-as-hidden.md)
@@ -552,6 +688,7 @@ Those are model-labelled.
 - [Frames in numbered folders are deleted by the next task](numbered-folders-go-with-the-task.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
+- [Old files undo a delivery, from the receiver's folder or from a requeued job](old-files-undo-a-delivery.md)
 - [Old files undo a fix](old-files-undo-a-fix.md)
 - [A folder that missed a restore replaces the next backup's version](old-folder-after-two-restores.md)
 - [Another folder at the same path replaces confirmed files](other-folder-at-same-path-replaces-work.md)
@@ -643,6 +780,7 @@ Those are model-labelled.
 - [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
 - [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
 - [A file that was still open was published after a minute](rest-outweighs-open-writer.md)
+- [A restarted watch publishes the loss that it had held back](restarted-watch-empties-the-share.md)
 - [A `touch` got half of another user's file published](second-close-publishes-half.md)
 - [A file's other name was published 10 s late](second-name-published-late.md)
 - [A file server's slow clock cut the rest to 3 s](slow-clock-publishes-half.md)
@@ -687,8 +825,10 @@ Those are model-labelled.
 - [A full disk left a mixed tree with no mark](full-disk-mixes-tree-unmarked.md)
 - [A full disk left a mirror's tree as a mix of two versions](full-disk-mixes-tree.md)
 - [A mirror on a FUSE disk took deleted files for its copy](fuse-store-reuses-deleted-files.md)
+- [`get --replace` overwrites a mirror's only copy of a tagged file](get-overwrites-an-adopted-copy.md)
 - [Going back to release 0.4 deleted a mirror's kept files](going-back-loses-files.md)
 - [A mirror whose disk hangs fails every `get`](hung-mirror-fails-every-get.md)
+- [A mirror's hung store is not reported, and stops its other copies](hung-store-is-healthy.md)
 - [The last whole version never counted again](last-whole-version-never-counts-again.md)
 - [`mirror allow --bytes` blocked a copy that fitted](limit-blocks-resume.md)
 - [`mirror allow --bytes` did not count the library's records](limit-omits-records.md)
@@ -696,10 +836,12 @@ Those are model-labelled.
 - [One long path left a tree stale, and then stopped the mirror](long-path-stops-mirror.md)
 - [One lost file keeps a mirror's tree at an earlier version](lost-frame-stops-the-tree.md)
 - [`mirror add` succeeds on a peer that has adopted the shared folder itself](mirror-add-counts-an-adopted-original.md)
+- [`mirror add` succeeds before the mirror has the tagged versions](mirror-add-skips-tagged-versions.md)
 - [A mirror that started once without its disk never found its files again](mirror-forgets-its-files.md)
 - [A mirror gave up on a version just as its only source started](mirror-gives-up-as-its-source-starts.md)
 - [A mirror gave up on a version whose source had been stopped cleanly](mirror-gives-up-when-source-was-stopped.md)
 - [`mirror list` gave no reason for a damaged granted version](mirror-list-hides-a-lost-granted-file.md)
+- [`mirror remove` does not say that the newest version loses a file](mirror-remove-hides-the-newests-loss.md)
 - [A mirror that had published once swapped its copy for that working folder](mirror-that-published.md)
 - [A missed version was not tried again](missed-version-not-retried.md)
 - [A mirror's home could not be moved, and `prune` then emptied it](moved-home-loses-copy.md)
@@ -747,7 +889,10 @@ Those are model-labelled.
 - [One damaged record of a few bytes stopped a mirror](small-record-stops-mirror.md)
 - [A sparse copy of a file hid it from `--bytes`](sparse-twin-passes-the-disk-limit.md)
 - [A mirror's tree mixed two versions for good](stopped-mirror-leaves-mixed-tree.md)
+- [A store alone cannot export an earlier version that it holds](store-cannot-export-a-tag.md)
 - [A tag keeps no file that is replaced before a mirror has copied it](tag-outruns-its-mirror.md)
+- [`tag` succeeds although no mirror has the files](tag-trusts-a-count.md)
+- [Sharing an export with an earlier take keeps the lost file in the share](takeover-keeps-a-lost-file.md)
 - [A laptop on a thin link could never publish many new files](thin-uplink-never-publishes.md)
 - [On a disk with no hard links, the tree kept old bytes](tree-without-links-keeps-old-bytes.md)
 - [Equal files and empty folders passed `mirror allow --bytes`](twins-pass-limit.md)
@@ -758,8 +903,10 @@ Those are model-labelled.
 - [A user's folder that was named as a version was taken for the mirror's](users-folder-named-as-a-version.md)
 - [The first `mirror verify` after an upgrade failed, though every mirror was whole](verify-fails-after-upgrade.md)
 - [A whole mirror failed `mirror verify` on a full disk](verify-fails-on-full-disk.md)
+- [`mirror verify` fails for a sound mirror while owners take turns](verify-fails-while-owners-take-turns.md)
 - [`mirror verify` left a granted version in a working folder](verify-leaves-version-in-working-folder.md)
 - [`mirror verify` passed over damage that the mirror had found first](verify-passes-damage-found-first.md)
+- [`mirror verify` takes the shared folder for a copy](verify-passes-the-shared-folder.md)
 - [`mirror verify` does not check a version for which the mirror does not count](verify-skips-uncounted-version.md)
 - [One `mirror verify` stopped the mirror of a busy share for good](verify-stops-a-busy-mirror.md)
 - [`--wait` counts the publisher's own files if a mirror has adopted that folder](wait-counts-an-adopted-source.md)
@@ -807,12 +954,18 @@ Those are model-labelled.
 
 - [An absent mirror kept an unshared copy for good](absent-mirror-never-unshares.md)
 - [Inherited store fails prune](inherited-store-fails-prune.md)
+- [`prune --last-copy` deletes the only copy of a tagged file](last-copy-prune-deletes-a-tag.md)
+- [A mirror that missed a revert deletes the last copy of its file](late-mirror-deletes-a-reverted-file.md)
 - [A late `prune` took the last version while an adopted disk was away](late-prune-takes-last-version.md)
+- [A late `tag --delete` or `unshare` undoes a later command](late-untag-loses-a-tag.md)
 - [Lost file stops prune](lost-file-stops-prune.md)
 - [A mirror that was narrowed and widened lost files that it still had](narrow-then-widen.md)
 - [Another owner's `unshare` or `prune` skipped the check for a last copy](other-owner-skips-the-last-copy-check.md)
+- [After the upgrade from 0.7, `prune --keep-within` can free nothing](prune-by-age-frees-nothing-after-the-upgrade.md)
 - [`prune --keep-within` deleted a version that repeated an earlier one](prune-by-age-takes-a-repeated-version.md)
 - [`prune` frees a narrowed mirror on the strength of a mount of the share](prune-counts-a-mount-of-the-share.md)
+- [A save lands under a hidden name, and a prune deletes it](prune-deletes-a-hidden-save.md)
+- [A prune deletes the only copy of a take that stays](prune-deletes-a-kept-take.md)
 - [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
 - [`prune` deleted the only good copy of a file that had been repaired](prune-deletes-repair.md)
 - [`prune` deleted a kept version that the library had no record of](prune-deletes-unrecorded-version.md)
@@ -830,10 +983,12 @@ Those are model-labelled.
 - [`prune` passed its check once the last version had lost one file](prune-takes-damaged-last-version.md)
 - [`prune` takes the files of a granted version that a mirror missed long ago](prune-takes-version-missed-long-ago.md)
 - [`prune` took the copy that a watch had kept of a granted file](prune-takes-watchs-copy.md)
+- [`prune --keep-within` deletes all history on a device whose clock is ahead](prune-trusts-its-own-clock.md)
 - [Each `prune` left a mirror with more memory](prunes-grow-the-mirror.md)
 - [`Client::unshare` took the last copy](r7a-library-takes-last-copy.md)
 - [A mirror that was away carried out `unshare` on what had become the last copy](r7b-late-unshare.md)
 - [A full mirror deleted the only whole version, for a publisher that had no files](r7c-full-mirror-drops-tree.md)
+- [Once a second owner has published, a receiver does not serve its replaced files](second-owner-strands-a-tag.md)
 - [A slow `share` took back an `unshare`](share-takes-back-an-unshare.md)
 - [A former publisher with a small disk fails every `prune`](small-home-fails-every-prune.md)
 - [The version that a mirror kept as the last copy could not be granted](spared-version-cannot-be-granted.md)
@@ -848,6 +1003,7 @@ Those are model-labelled.
 - [`unshare` deleted a folder that another share had adopted](unshare-deletes-adopted.md)
 - [`unshare` deleted a user's folder that a mirror had taken for its store](unshare-deletes-folder-behind-link.md)
 - [On a disk that ignores case, two shares had one store](unshare-deletes-namesake-share.md)
+- [`unshare --revoke` deletes tagged versions with no word](unshare-deletes-tagged-versions.md)
 - [`unshare` deleted a version that was published during its check](unshare-deletes-unchecked-version.md)
 - [`unshare` deleted a dismissed mirror's copy, the only one](unshare-dismissed-copy.md)
 - [`unshare` was refused while the disk of the other copy was busy](unshare-refused-on-a-busy-disk.md)
@@ -871,6 +1027,7 @@ Those are model-labelled.
 - [One share whose disk hangs stops a peer's other shares](hung-share-stops-the-others.md)
 - [A peer that restarts with its grantors serves 3 s late](joint-restart-fails-a-read.md)
 - [`show` lags behind the fetches at a source with many mirrors](many-mirrors-fetches-lag.md)
+- [A mirror or a receiver with many busy shares deadlocks](many-shares-deadlock-a-server.md)
 - [A peer whose task had died would have looked healthy](peer-ignores-dead-task.md)
 - [Jobs that were pinned to different versions killed their peer](pinned-versions-kill-peer.md)
 - [A save that was not yet shared was called corrupt](r22-replaced-called-corrupt.md)
@@ -896,6 +1053,8 @@ Those are model-labelled.
 - [After a few stalls, a read stayed 400 ms at a deaf peer](earlier-stalls-delay-a-failover.md)
 - [A fast job whose count was used up was told to add mirrors](flood-under-used-up-count-blames-the-peers.md)
 - [A follower waited for an overwritten version, and was then refused](follower-waits-for-old-version.md)
+- [By name, a denied folder seems absent](hidden-folder-seems-absent-by-name.md)
+- [A home keeps a file for every following capability](home-keeps-a-file-for-each-job.md)
 - [A hung disk used up the time that the publisher needed](hung-disk-uses-up-the-wait.md)
 - [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
 - [A read's last chance put off its refusal past 10 s](last-chance-prolongs-a-refusal.md)
@@ -909,13 +1068,16 @@ Those are model-labelled.
 - [`Client::open` left a key in a folder that was no home](open-makes-a-key.md)
 - [A proof with changed spare bits was accepted](proof-ignores-spare-bits.md)
 - [A revoked capability opened a later version](r17-revoked-opens-later-version.md)
+- [Reading by name costs more than by id](reading-by-name-costs-more.md)
 - [A read is refused only after more than 10 s](refusal-after-ten-seconds.md)
 - [A read that every peer refuses can last 11 s](refused-read-keeps-its-last-chance.md)
 - [A renewal ended a member's mount and gateway](renewal-kills-members-tools.md)
+- [By name, only one grant's revocation is noticed](revocation-of-one-part-is-missed.md)
 - [A paced job's waiting reads learned of its revocation at two a second](revoked-crowd-is-refused-slowly.md)
 - [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
 - [A reader that fell a little behind had reads refused](starved-reader-is-refused.md)
 - [A listing was paid for again at each attempt while the grantors were away](unconfirmed-listing-is-paid-again.md)
+- [By name, a used-up grant is asked for what another could give](used-up-part-answers-for-the-others.md)
 - [Reads that only waited used up the reader's processors](waiting-reads-burn-the-readers-cores.md)
 - [Reads were told "no majority" seconds after it was back](waiting-reads-go-back-one-at-a-time.md)
 
@@ -924,9 +1086,11 @@ Those are model-labelled.
 - [Adopting a colleague's copy advised the same command again](adopt-advises-itself.md)
 - [After a restore, `get --delete --adopt` leaves a withdrawn file that release 0.6 fetched](adopt-after-a-restore-leaves-a-file.md)
 - [`get --adopt` kept a withdrawn file in a moved copy](adopt-keeps-a-withdrawn-file.md)
+- [The advice for one conflict discarded other edits, and took back renames](advice-for-one-conflict-undoes-other-work.md)
 - [One bad file stopped all hard links](bad-file-stops-links.md)
 - [A folder that caught up published the bytes that another owner had replaced](catching-up-publishes-replaced-bytes.md)
 - [A download that a colleague began lost its mode and time](colleagues-resume-loses-mode-and-time.md)
+- [A copy took a file with a decomposed name for absent](copy-misses-an-accented-name.md)
 - [Cut frames in `--path` stop the update of the rest](cut-frames-stop-an-update.md)
 - [A shot that is cut stops the update of the other shots](cut-shot-stops-an-update.md)
 - [A deep chain of folders overflowed the stack](deep-delete-crashes.md)
@@ -938,14 +1102,17 @@ Those are model-labelled.
 - [`get --delete --replace` leaves a withdrawn file in the folder that published it](first-folder-never-catches-up.md)
 - [The first update of a copy by release 0.6 undoes a `chmod -x`](first-update-undoes-a-chmod.md)
 - [A full home lost the record in silence](full-home-loses-record.md)
+- [`get` deleted a file that was submitted while it ran](get-deletes-a-file-just-submitted.md)
 - [`get --delete` took the only copy of a file that a pinned grant named](get-deletes-granted-version.md)
 - [`get --delete` deleted files that the device served as another share](get-deletes-in-another-share.md)
+- [After a lost server, `get` destroyed the last copy of submitted work](get-deletes-the-last-copy-after-a-lost-server.md)
 - [`get` made a new name as a link to the user's file](get-links-to-users-file.md)
 - [`get` made two separate files one](get-links-unrelated-files.md)
 - [`get` named the unfinished file of another `get`, and exited 0](get-names-anothers-working-file.md)
 - [`get` failed in a sandbox without `/proc`](get-needs-proc.md)
 - [`get` lost times on FUSE disks, and failed at dead links](get-on-fuse-disks.md)
 - [Get skips frames outside the grant](get-skips-frames-outside-the-grant.md)
+- [`get` said nothing of an edited file that the share had deleted](get-strands-an-edit-of-a-deleted-file.md)
 - [On exFAT, `get --delete` deleted a user's equal file](get-takes-an-equal-file-on-fat.md)
 - [Get undoes a users chmod](get-undoes-a-users-chmod.md)
 - [A `get` waited without end for a stopped one](get-waits-for-stopped-get.md)
@@ -1038,13 +1205,17 @@ Those are model-labelled.
 - [ffmpeg played half of a mounted cut of symbolic links](mount-shortens-cut-of-links.md)
 - [`mount` gave a false reason without `/proc`](mount-without-proc.md)
 - [`rsync` kept the first of two saves within a second](o25-rsync-misses-change.md)
+- [Blocks that jobs keep open fill their node's disk](open-blocks-fill-a-nodes-disk.md)
 - [Open file fails before share](open-file-fails-before-share.md)
 - [An open folder listed as empty after a new version](open-folder-lists-empty.md)
+- [Each open folder on a mount has its own copy of the listing](open-folders-each-copy-their-listing.md)
 - [On a mount, only a program named ffmpeg was kept from ending early](other-player-ends-sequence-early.md)
 - [Saves in other shots drain a following mount's count](others-versions-drain-count.md)
 - [One failed look-up takes a job's working folder](outage-detaches-a-jobs-folder.md)
 - [`--passes 2` ran out in one pass over folders of links](passes-2-and-links.md)
 - [`mmap` with `MAP_POPULATE` hung at a refusal](populated-mapping-hangs-at-a-refusal.md)
+- [A private job loses an input folder that it spells in two ways](private-job-loses-an-accented-folder.md)
+- [`run --private --trim` deleted the frames that the job had left in its folder](private-trim-deletes-unchanged-frames.md)
 - [Prune fails a running job](prune-fails-a-running-job.md)
 - [`--passes 1` ran out in one pass of scattered reads](r37-one-pass-runs-out.md)
 - [`unmount --check` failed a job that fitted a version in between](r43-check-fails-true-job.md)
@@ -1072,6 +1243,7 @@ Those are model-labelled.
 - [A run that got two signals ended with either's exit code](two-signals-give-either-exit-code.md)
 - [An exact count does not read frames of differing length](uneven-frames-outrun-exact-count.md)
 - [A job that was granted one frame too few got no sign of it](ungranted-input.md)
+- [`unmount` fails if a dead mount's janitor is sooner](unmount-races-with-the-janitor.md)
 - [One refused frame shut a worker out of its earlier ones](worker-loses-its-earlier-frames.md)
 
 ### The gateway
@@ -1163,6 +1335,7 @@ Those are model-labelled.
 - [Python's `put` took a folder's name for a pattern](put-pattern-takes-another-folder.md)
 - [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
 - [Python left out names with brackets](python-drops-names-with-brackets.md)
+- [Python loses track of what a share's name stands for](python-forgets-what-a-name-stood-for.md)
 - [Python's `get` failed in another user's folder](python-get-fails-in-group-folder.md)
 - [Python's `get` joins two files behind a descriptor](python-get-joins-files-in-a-descriptor.md)
 - [Python's `get` put two files under one name on exFAT](python-get-joins-names.md)
@@ -1178,6 +1351,7 @@ Those are model-labelled.
 - [Three frames that were put to `v001/` became one file](python-put-file-ignores-slash.md)
 - [Two source folders of one name replaced each other's files](python-put-joins-two-folders.md)
 - [`put` did not expand `~`](python-put-misses-home-folder.md)
+- [Python's `put` of a list said that nothing was published, though a part was](python-put-of-a-list-is-not-whole.md)
 - [A pattern left out hidden files](python-put-skips-dot-files.md)
 - [Python stayed denied after its device was admitted again](python-stays-denied.md)
 - [Python gave up on a slow link that was making progress](python-times-out-on-slow-link.md)
@@ -1220,12 +1394,15 @@ Those are model-labelled.
 - [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
 - [`receive` accepts a cloud folder, and every `put` then fails](cloud-folder-fails-every-put.md)
 - [`put` confirmed an empty folder that no version had](confirmed-folder-was-not-published.md)
+- [A conflict at the second receiver publishes half of a `submit`](conflict-at-second-receiver-publishes-half.md)
 - [After a `get` that was cut off, `submit` sees no deletion of what it brought](cut-off-get-hides-a-deletion.md)
 - [After an update that was cut off, `submit` brought back a deleted file](cut-off-update-submits-a-deleted-file.md)
 - [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
+- [A delivery's deletion or move changes who may read a file on the receiver](deleted-folder-opens-its-files.md)
 - [A delivered deletion records a folder that the receiver lacks](deletion-leaves-a-folder-in-the-record.md)
 - [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
 - [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
+- [A delivery takes the name of a file that the owner has open](delivery-hides-an-open-file.md)
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
 - [A delivered file lacked its setgid folder's group](delivery-lacked-its-folders-group.md)
 - [Empty folder is refused beside anothers file](empty-folder-is-refused-beside-anothers-file.md)
@@ -1237,11 +1414,15 @@ Those are model-labelled.
 - [A `submit` that the group has forgotten counts as unpublished](forgotten-submit-counts-as-unpublished.md)
 - [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
+- [An owner's `get` hid her `chmod` from `submit`](get-hides-an-owners-chmod.md)
 - [An heir never settled a lost receiver's retake](heir-never-settles-a-lost-receivers-retake.md)
 - [A `.nfs...` name fails a `put`](hidden-name-fails-a-put.md)
+- [One hung folder stops a receiver's other shares](hung-folder-stops-other-deliveries.md)
+- [A job replaces a frame that two reverts have put back](job-replaces-a-reverted-frame.md)
 - [A private job delivers the half frame of a killed helper](killed-helper-delivers-half.md)
 - [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
+- [A `share` that was killed behind its commit hid a later change from `submit`](killed-share-blinds-submit.md)
 - [A killed `submit` takes a colleague's change for its own](killed-submit-owns-a-colleagues-change.md)
 - [A late packet published a file that was taken back](late-packet-publishes-a-taken-back-file.md)
 - [A leftover that was killed between two files had its output delivered](leftover-killed-between-files.md)
@@ -1252,26 +1433,33 @@ Those are model-labelled.
 - [A folder that was moved away and back disowned a writer's files](moved-folder-disowned-files.md)
 - [A new folder at a copy's path deletes files that it never had](new-folder-submits-anothers-deletions.md)
 - [New receiver refuses retakes](new-receiver-refuses-retakes.md)
+- [One bad bit in a receiver's log deletes a published frame](one-bad-bit-deletes-a-published-frame.md)
 - [Others ignore file stops put](others-ignore-file-stops-put.md)
 - [A delivery fails if another owner publishes meanwhile](overtaken-delivery-is-refused.md)
 - [An owner's `submit` brings back a file that its `share` had published](owners-submit-undoes-a-deletion.md)
 - [`put --replace` of a plain copy of a fetched folder replaces every file](plain-copy-replaces-all.md)
+- [A plain `put` of an unchanged copy brought back a deleted file](plain-put-brings-back-a-deleted-file.md)
+- [After a power cut, `put --replace` took a copy for a folder that had fetched nothing](power-cut-blinds-a-copy.md)
+- [After a power cut, `submit` published an empty file over confirmed work](power-cut-empties-a-submitted-file.md)
 - [After a power cut, a file that never arrived counts as fetched](power-cut-makes-a-file-fetched.md)
 - [A private job that deletes a folder and makes it again succeeds, and the old files stay](private-job-empties-a-folder-unseen.md)
 - [A private job that touches its scene's folder delivers nothing](private-job-is-refused-its-frames.md)
 - [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
 - [`put` confirmed the earlier bytes of a file that changed while it was sent](put-confirmed-a-file-that-grew.md)
 - [`put` delivers an empty file for one that states no size](put-delivers-a-proc-file-empty.md)
+- [`put` fills the bare mount point of a disk that no delivery has met](put-fills-a-new-disks-mount-point.md)
 - [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
 - [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
 - [A put in a fetched folder left out its user's own files](put-leaves-out-the-users-work.md)
 - [`put --replace` from a fetched folder replaced a colleague's new file](put-replace-takes-a-new-name.md)
 - [`put --replace` undid a colleague's edit](put-replace-undoes-a-colleague.md)
+- [`put --replace` replaces or trims the owner's unshared work](put-replaces-unshared-work.md)
 - [`put` respells a name that has a combining accent](put-respells-a-name.md)
 - [Put wait checks every version](put-wait-checks-every-version.md)
 - [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
 - [A reader's long share fails deliveries](readers-long-share-fails-deliveries.md)
 - [`receive` ended paths in silence, and gave advice that did not work](receive-misled-its-owner.md)
+- [A receiver keeps the memory of each large delivery](receiver-keeps-each-deliverys-memory.md)
 - [A receiver outlasts an `unshare` by release 0.6](receiver-outlasts-an-unshare-of-0-6.md)
 - [A damaged record was blamed on the writer's name, and the log named no path](receivers-faults-were-misreported.md)
 - [A refused `receive --folder` moved the deliveries all the same](refused-receive-moved-deliveries.md)
@@ -1296,18 +1484,28 @@ Those are model-labelled.
 - [A revoked writer was told that its own file's name was taken](revoked-retake-is-called-taken.md)
 - [After a second owner's `share`, no artist can change those files](second-owners-share-stops-a-submit.md)
 - [A second receive ends the first](second-receive-ends-the-first.md)
+- [What a restarted receiver places passes for its owner's change](settled-delivery-passes-for-owners-work.md)
 - [An owner's `share` does not know what its `submit` has sent](share-and-submit-forget-each-other.md)
 - [A shorter retake kept the old take's tail](shorter-retake-keeps-old-tail.md)
 - [With two receivers on a busy machine, a confirmed file is refused for a moment](slow-receiver-misses-anothers-version.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
 - [`submit` can never put a file where a folder was](submit-cannot-replace-a-folder.md)
+- [`submit --delete` deleted the files of a disk that was not mounted](submit-deletes-an-unmounted-disk.md)
+- [`submit` from exFAT splits a folder by case, and makes files executable](submit-from-exfat-splits-a-folder.md)
+- [`submit` missed an edit through a mapping on tmpfs](submit-misses-a-mapped-edit.md)
+- [`submit` missed the deletion of a file that `put` had delivered](submit-misses-the-deletion-of-a-put-file.md)
+- [`submit` and `put` published half of a file that was being written](submit-publishes-an-open-file.md)
 - [`submit` publishes the old file that `get` kept](submit-sends-a-kept-file.md)
+- [`submit` published another share that was fetched into a subfolder](submit-sends-a-nested-copy.md)
 - [`submit --under` published the files of another share](submit-sends-another-shares-files.md)
 - [`submit` undoes a colleague's `chmod`](submit-undoes-a-chmod.md)
+- [`submit --wait` succeeded though no mirror had the files](submit-wait-does-not-wait.md)
 - [A suspended prune holds publications](suspended-prune-holds-publications.md)
 - [A revoked writer is told to use another name](swept-delivery-is-called-bad-input.md)
 - [A late `put` replaced a take that its owner had put back with its exact time](take-put-back-is-still-the-writers.md)
+- [A teammate's plain `put` overwrites a submitted edit](teammates-put-overwrites-an-edit.md)
+- [`put --replace --trim` from a copy deleted a colleague's frames](trim-deletes-a-colleagues-fix.md)
 - [A trim left frames, and exited with 0](trim-leaves-frames-in-silence.md)
 - [A trim misses frames that the receiver's folder lacks](trim-misses-a-receiver-that-is-behind.md)
 - [An upgrade from an unreleased build cuts the receiver's log short](upgrade-cuts-the-receivers-log.md)
@@ -1326,8 +1524,10 @@ Those are model-labelled.
 - [A movie that had changed under a link never played again](changed-movie-never-plays.md)
 - [A list of checksums was cut short behind a proxy](checksums-cut-short-behind-proxy.md)
 - [Dead peer keeps a nodes place](dead-peer-keeps-a-nodes-place.md)
+- [A team gets a delegation that no member can read](deepest-team-cannot-read.md)
 - [Delegation serves 14 members](delegation-serves-14-members.md)
 - [Delivered row for unsent bytes](delivered-row-for-unsent-bytes.md)
+- [A delivered upload was called undelivered](delivered-upload-is-called-undelivered.md)
 - [A double click opened another row](double-click-opens-another-row.md)
 - [A link's first download had bytes of two versions](first-download-joins-versions.md)
 - [An open page of a following link stayed in its version](following-page-stays-in-old-version.md)
@@ -1343,6 +1543,7 @@ Those are model-labelled.
 - [A manager can end owners' links by removing their portal](manager-removes-a-portal.md)
 - [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
 - [New team shows old teams rows](new-team-shows-old-teams-rows.md)
+- [A player kept the old take under the new take's checksum](old-take-stays-under-a-new-checksum.md)
 - [The page blamed the browser for an outage](page-blames-browser-for-outage.md)
 - [The portal's page hides failures, and shows old facts](page-hides-failures.md)
 - [The page said nothing of a failed download](page-is-silent-on-failed-download.md)
@@ -1371,10 +1572,17 @@ Those are model-labelled.
 - [Renewal fails a waiting request](renewal-fails-a-waiting-request.md)
 - [A repeated `revoke LEAF` shuts out a member that was admitted again](repeated-revoke-ends-a-readmission.md)
 - [A revoked link's viewers kept their downloads and their seats](revoked-link-keeps-viewers.md)
+- [A revoked link played a movie from the browser's memory](revoked-link-plays-from-memory.md)
 - [Scattered download has no row](scattered-download-has-no-row.md)
+- [A notice that grew covered the player's controls](taller-notice-covers-the-player.md)
 - [Team does not grow to fit](team-does-not-grow-to-fit.md)
 - [Two resumed downloads one row](two-resumed-downloads-one-row.md)
 - [Unsent file refuses ranges](unsent-file-refuses-ranges.md)
+- [An upload delivered a file that had changed since it was read](upload-delivers-a-file-that-has-changed.md)
+- [An upload joined two files with the same name, size and time](upload-joins-two-files.md)
+- [The upload page did not say what it had left out, renamed or lost](upload-page-does-not-say-what-it-left-out.md)
+- [One 429 from a proxy ended an upload](upload-stops-at-a-rate-limit.md)
+- [The guide's wget exited with 0 without a file, or under another spelling](wget-misses-or-respells-names.md)
 - [Wget uses up link on linked folders](wget-uses-up-link-on-linked-folders.md)
 
 ### The command line
@@ -1387,6 +1595,7 @@ Those are model-labelled.
 - [Idle lists busy devices](idle-lists-busy-devices.md)
 - [Under a caller that ignored SIGCHLD, `unmount --check` failed a clean job](ignored-sigchld.md)
 - [Ls calls present frames missing](ls-calls-present-frames-missing.md)
+- [A time is taken for something else than its writer meant](mistyped-times-are-obeyed.md)
 - [The package installed behind a program that was copied by hand](package-is-shadowed.md)
 - [Three reports of units were untrue](reports-of-units-are-untrue.md)
 - [Silent connections hang health](silent-connections-hang-health.md)
@@ -1394,6 +1603,8 @@ Those are model-labelled.
 - [A command that took effect did not say that it may have](undecided-command-does-not-say-so.md)
 - [The peer's systemd unit made a linked store read-only](unit-blocks-linked-store.md)
 - [An interrupted first `up` left a folder that never opened](up-interrupted.md)
+- [A used-up plain grant vanishes from its share's name](used-up-plain-grant-vanishes.md)
+- [After a wrong clock or a restore, a time names an earlier version](wrong-dates-name-the-wrong-version.md)
 
 ### The simulation and the lab
 

@@ -20,4 +20,4 @@ None was built. The mount may not call a name missing that it could not ask abou
 
 ## Test
 
-`scripts/known-bugs/writes/private-job-needs-a-peer-to-write.py` is expected to fail. It plays the used-up count.
+`scripts/known-bugs/writes/private-job-needs-a-peer-to-write.py` is expected to fail. It plays the used-up count. `scripts/known-bugs/jobs/private-job-cannot-write-in-an-outage.py` plays the outage.

@@ -1,6 +1,6 @@
 # `put --replace` from a `cp -r` of a fetched folder overwrote a colleague's work
 
-Area: writes. State: limit.
+Area: writes. State: open.
 
 ## Found by
 
@@ -23,3 +23,5 @@ The other record is only read. So a second edit of one file from the copied fold
 ## Test
 
 `editing::putting::a_copy_of_a_fetched_folder_has_that_ones_bases`.
+
+`scripts/known-bugs/writes/put-from-a-copied-folder-overwrites.py` shows a case that remains, and is expected to fail.

@@ -1,6 +1,6 @@
 # A shot's new name publishes what was excluded in it
 
-Area: publishing. State: limit.
+Area: publishing. State: open.
 
 ## Found by
 
@@ -25,3 +25,5 @@ The manual states what is left: a folder with no unchanged published file, a `--
 ## Test
 
 `what_is_left_out_stays_out_when_a_folder_above_it_is_renamed` in `tests/cli/excludes.rs`, and the table in `crates/publishing/src/renamed_folders.rs`.
+
+`scripts/known-bugs/sharing/copied-shot-publishes-its-bids.py` shows a case that remains, and is expected to fail.

@@ -1,6 +1,6 @@
 # A template lets another client's folder into a share
 
-Area: publishing. State: limit.
+Area: publishing. State: open.
 
 ## Found by
 
@@ -23,3 +23,5 @@ A folder with no record now needs half of the names. Needing all was weighed, bu
 ## Test
 
 `a_template_lets_in_neither_a_new_show_nor_the_folder_that_had_the_name_before` in `tests/cli/publishing/held_files.rs`.
+
+`scripts/known-bugs/sharing/large-template-lets-another-show-in.py` shows a case that remains, and is expected to fail.

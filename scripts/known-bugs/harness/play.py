@@ -14,6 +14,9 @@ CONTROL = "--control" in sys.argv
 VERBOSE = "-v" in sys.argv
 # Every script has a network to itself.
 IP = "127.9.9.1"
+CHECKOUT = Path(__file__).resolve().parents[3]
+# Release 0.7 calls itself 0.6.0, so the wire's version tells them apart.
+WIRES = {"0.6": "countdown/7", "0.7": "countdown/8"}
 
 T = TypeVar("T")
 Done = subprocess.CompletedProcess[Any]
@@ -41,6 +44,21 @@ def until(seconds: float, test: Callable[[], T], pause: float = 0.1) -> T:
 def why(done: Done) -> str:
     said = done.stderr if isinstance(done.stderr, str) else done.stderr.decode(errors="replace")
     return f"exit {done.returncode} {said.strip()[-300:]!r}"
+
+
+def said(done: Done) -> str:
+    """The exit code, and the end of all that the command printed."""
+    words = done.stdout + done.stderr
+    words = words if isinstance(words, str) else words.decode(errors="replace")
+    return f"exit {done.returncode} {' '.join(words.split())[-300:]!r}"
+
+
+def old_program(release: str) -> str:
+    """Without a build of that release in OLD_PROGRAM, `run` skips the script."""
+    program = os.environ.get("OLD_PROGRAM", "")
+    is_that_release = program and WIRES[release] in system(program, "--version")
+    need(is_that_release, f"it needs release {release} in OLD_PROGRAM")
+    return program
 
 
 def system(*command: object) -> str:

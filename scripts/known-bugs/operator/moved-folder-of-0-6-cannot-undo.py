@@ -4,15 +4,13 @@ Its only owner deleted a file under release 0.6, renames the folder, and puts th
 It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new program.
 """
 
-import os
-
-from harness import need, why
+from harness import old_program, why
 from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
     if not control:
-        site.program = need(os.environ.get("OLD_PROGRAM"), "name release 0.6 in OLD_PROGRAM")
+        site.program = old_program("0.6")
     site.group(["nas"])
     show = site.write("show", {"cut": "cut", "notes": "notes", "plate": "plate"})
     site.shared("nas", "show")

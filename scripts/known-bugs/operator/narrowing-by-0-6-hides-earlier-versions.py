@@ -4,15 +4,13 @@ It is narrowed to one shot before the upgrade, and gets the whole share again af
 It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new program.
 """
 
-import os
-
-from harness import need, until, why
+from harness import old_program, until, why
 from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
     if not control:
-        site.program = need(os.environ.get("OLD_PROGRAM"), "name release 0.6 in OLD_PROGRAM")
+        site.program = old_program("0.6")
     site.group(["nas", "mirror"])
     site.write("show", {"sh010/plate": "plate", "sh020/plate": "first"})
     site.shared("nas", "show")

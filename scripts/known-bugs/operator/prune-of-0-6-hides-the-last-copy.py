@@ -4,15 +4,13 @@ The publisher is lost after the upgrade, and is removed. The mirror has kept ver
 It needs release 0.6 in OLD_PROGRAM. `--control` plays it all with the new program.
 """
 
-import os
-
-from harness import need, until, why
+from harness import need, old_program, until, why
 from harness.by_hand import Site, main
 
 
 def trial(site: Site, control: bool) -> tuple[bool, str]:
     if not control:
-        site.program = need(os.environ.get("OLD_PROGRAM"), "name release 0.6 in OLD_PROGRAM")
+        site.program = old_program("0.6")
     site.group(["nas", "mirror"])
     site.write("show", {"cut": "first"})
     site.shared("nas", "show")
