@@ -105,6 +105,16 @@ def test_a_later_grant_is_found(show: Show, fs: CountdownFileSystem) -> None:
         assert early.read() == b"first ep1/a/f.1.exr"
 
 
+def test_more_frames_of_a_granted_sequence_deny_nothing(
+    show: Show, fs: CountdownFileSystem
+) -> None:
+    show.grant("ep1/a/f.#.exr@1-1")
+    assert len(fs.ls(f"{show.name}/ep1/a")) == 1
+    show.grant("ep1/a/f.#.exr@2-3")
+    soon(lambda: len(fs.ls(f"{show.name}/ep1/a", refresh=True)) == 3)
+    assert fs.ls(show.name, detail=False) == [f"{show.name}/ep1"]
+
+
 def test_a_later_grant_that_makes_the_name_doubtful_stops_only_its_own_paths(
     show: Show, fs: CountdownFileSystem
 ) -> None:
