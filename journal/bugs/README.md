@@ -187,7 +187,6 @@ Those are model-labelled.
 - [A Python lender's loan stays live if its home is lost](lost-lender-keeps-its-loan.md)
 - [The next job's grant stops a Python job](next-jobs-grant-stops-a-python-job.md)
 - [fsspec cannot write under an edit capability](python-cannot-write-under-an-edit.md)
-- [Python denies a range of frames that was widened](python-denies-a-widened-range-of-frames.md)
 - [Python finds a revoked shot absent behind a link](python-finds-a-revoked-shot-absent-behind-a-link.md)
 - [A delivery does not see a program or a native pool that is between two files](unknown-worker-is-delivered-half.md)
 
@@ -1334,6 +1333,7 @@ Those are model-labelled.
 - [A `prune` broke Python's open files and walks](prune-breaks-python-reads.md)
 - [Python's `put` took a folder's name for a pattern](put-pattern-takes-another-folder.md)
 - [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
+- [Python denies a range of frames that was widened](python-denies-a-widened-range-of-frames.md)
 - [Python left out names with brackets](python-drops-names-with-brackets.md)
 - [Python loses track of what a share's name stands for](python-forgets-what-a-name-stood-for.md)
 - [Python's `get` failed in another user's folder](python-get-fails-in-group-folder.md)

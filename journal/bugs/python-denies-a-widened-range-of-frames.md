@@ -1,6 +1,6 @@
 # Python denies a range of frames that was widened
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,8 @@ From reading. `View.__init__` (`python/src/countdown/_view.py`) compares sequenc
 
 ## Fix
 
-None has been tried yet. The rule that a fix must keep:
-
-> A path counts as lost only if no live grant covers it.
+An earlier range is lost only if no present range of its sequence has all its frames.
 
 ## Test
 
-`scripts/known-bugs/readers/python-denies-a-widened-range-of-frames.py` is expected to fail.
+In `python/tests/test_names.py`: `test_more_frames_of_a_granted_sequence_deny_nothing`. It was seen to fail without the fix.
