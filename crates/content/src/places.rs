@@ -16,7 +16,6 @@ use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, openat, statat};
 use rustix::io::Errno;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::library::copy::is_gone;
 use crate::row::canonical;
 
 /// The names of one folder that are not in composed form, by their composed form.
@@ -139,6 +138,12 @@ fn has_one_form(text: &str) -> bool {
 
 fn open_folder(above: BorrowedFd, name: &Path, access: OFlags) -> io::Result<OwnedFd> {
     Ok(openat(above, name, access | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Whether a lookup failed because what had the name is no longer there.
+pub fn is_gone(error: &io::Error) -> bool {
+    let errno = Errno::from_io_error(error);
+    matches!(errno, Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NXIO))
 }
 
 #[cfg(test)]

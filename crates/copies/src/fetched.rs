@@ -19,7 +19,7 @@ use super::guard::{Guard, Rules};
 use super::index::{Row, State};
 use super::item::{Item, ItemKind};
 use super::marks::{Claim, Identity, Key, Mark, keeps_modes};
-use super::neighbours::Neighbours;
+use super::record::neighbours::Neighbours;
 use super::record::{Record, recorded_folder, recorded_shares};
 
 /// A folder into which this device has downloaded some share.

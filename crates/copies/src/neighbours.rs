@@ -2,31 +2,19 @@
 //!
 //! Such a download may have gone to the copy's top, to a folder inside it, or to one above it.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::iter::successors;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use countdown_model::SharePath;
 use countdown_model::delivery::Content;
-use parking_lot::Mutex;
 
 use super::fetched::Fetched;
 use super::item::{Item, ItemKind};
 use super::marks::{Claim, Identity, Mark};
-use super::record::{Place, Record, recorded_folder};
-
-/// By the folders that have been looked at.
-#[derive(Default)]
-pub(crate) struct Neighbours(Mutex<HashMap<PathBuf, Option<Arc<Neighbour>>>>);
-
-/// The other shares that were downloaded to one path.
-struct Neighbour {
-    marks: Record,
-    /// Whether one of them went into the very folder that is there now.
-    is_this_folder: bool,
-}
+use super::record::neighbours::Neighbour;
+use super::record::{Place, recorded_folder};
 
 impl Fetched {
     /// Whether a download of another share wrote the very file `local`, and it still has that `content`.

@@ -1,5 +1,6 @@
 //! An owner that waits asks a mirror which files it lacks. See [`Upkeep::HasFiles`].
 
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use countdown_client::Client;
@@ -14,11 +15,19 @@ use crate::attempt::Attempt;
 use crate::calls::{Gains, LONGEST_EXCHANGE, SIGN_OF_LIFE, call, exchange_while_at_work, lost};
 use crate::holding::{Holding, LocalShare};
 use crate::manifests::{ask_for_frame, dial};
-use crate::second_copy::Apart;
 use crate::store::Store;
 use crate::tended::Memory;
 use crate::wait::SILENCE_LIMIT;
 use crate::{Replicator, blocking};
+
+/// What tells a mirror's copy from the original, where the mirror has adopted a folder.
+#[derive(Clone, Copy)]
+pub(crate) enum Apart<'a> {
+    /// It is not the very file that this shared folder has.
+    From(&'a Path),
+    /// It lies in the mirror's store.
+    InStore,
+}
 
 /// So many fit a frame, however long their paths.
 const FILES_PER_FRAME: usize = limits::FRAME_BYTES / AwaitedFile::MAX_BYTES;

@@ -1,23 +1,14 @@
 //! Asks whether a mirror holds some files now, in a copy that is not the original. A count in the ledger is no answer.
 
 use std::collections::HashSet;
-use std::path::Path;
 
 use countdown_client::Client;
 use countdown_model::Refusal;
 use countdown_model::mirror::Appointment;
 use countdown_model::upkeep::AwaitedFile;
 
+pub(crate) use crate::awaited::Apart;
 use crate::awaited::ask_which_are_lacking;
-
-/// What tells a mirror's copy from the original, where the mirror has adopted a folder.
-#[derive(Clone, Copy)]
-pub(crate) enum Apart<'a> {
-    /// It is not the very file that this shared folder has.
-    From(&'a Path),
-    /// It lies in the mirror's store.
-    InStore,
-}
 
 /// Those of `files` that `mirror` does not serve from a copy which is `apart`. With `None`, any of its copies counts.
 /// If it `stores`, it first copies those that it has only in an adopted folder.

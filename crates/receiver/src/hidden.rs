@@ -15,7 +15,13 @@ use countdown_model::delivery::{Content, REPLACED_PREFIX, STAGED_PREFIX, end_in_
 use countdown_model::{CapId, GroupId, Name, SharePath};
 use serde::{Deserialize, Serialize};
 
-use crate::notes::Seen;
+/// What tells a file from a later save. Its inode does not, on sshfs and exFAT, or in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub size: u64,
+    /// Seconds and nanoseconds.
+    pub modified: (i64, i64),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hidden {

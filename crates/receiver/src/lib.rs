@@ -59,6 +59,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use countdown_client::{ANSWER_LIMIT, Client};
+use countdown_host::mounts::Changes;
 use countdown_model::read::FromPeer;
 use countdown_model::upkeep::Upkeep;
 use countdown_model::writing::Receiving;
@@ -77,6 +78,7 @@ pub use self::disowned::disown_replaced_files;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::Leftovers;
+use self::new_disks::SeenDisks;
 use self::other_receivers::{OtherReceivers, WrittenFiles};
 pub use self::owner::{Confirm, Hashes, Lag, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;
@@ -126,6 +128,16 @@ impl Receiver {
     /// Does what no delivery sets off.
     pub async fn run(self: &Arc<Self>) -> Infallible {
         tokio::join!(self.tidy_up(), self.note_new_disks()).0
+    }
+
+    async fn note_new_disks(&self) -> Infallible {
+        let (changes, mut seen) = (Changes::from_now(), SeenDisks::default());
+        loop {
+            for area in self.areas().await.unwrap_or_default().into_values() {
+                seen.note_new(area, self.owner.clone());
+            }
+            changes.next().await;
+        }
     }
 
     /// Settles what an earlier run has left, and deletes what revoked writers have staged.

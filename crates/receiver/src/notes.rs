@@ -10,6 +10,7 @@ use countdown_model::{CapId, GroupId, SharePath};
 use serde::{Deserialize, Serialize};
 
 use crate::hidden::Hidden;
+pub use crate::hidden::Seen;
 use crate::rules::Found;
 
 /// A version that the group may have accepted, and what the folder then needs.
@@ -64,13 +65,6 @@ impl Step {
             (Action::Delete, _) => found.is_none(),
         }
     }
-}
-
-/// What tells a file from a later save. Its inode does not, on sshfs and exFAT, or in a backup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seen {
-    pub size: u64,
-    pub modified: FileTime,
 }
 
 /// A file that release 0.6 or 0.7 was about to give its name, and then to publish.

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::damage;
-use crate::previews;
 
 pub(crate) const SEGMENT_MAGIC: &[u8; 8] = b"CNTDNLOG";
 pub(crate) const SNAPSHOT_MAGIC: &[u8; 8] = b"CNTDNSNP";
@@ -30,6 +29,7 @@ pub(crate) const SEGMENT_VERSION: u32 = 2;
 
 pub(crate) const SEGMENT_PREFIX: &str = "log-";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
+pub(crate) const PREVIEW_FILES: [&str; 3] = ["preview-0", "preview-1", "preview-2"];
 pub(crate) const DAMAGED_PREFIX: &str = "damaged-";
 pub(crate) const SPARE: &str = "spare";
 
@@ -37,7 +37,7 @@ pub(crate) const SPARE: &str = "spare";
 pub fn is_log_or_snapshot(name: &str) -> bool {
     segment_number(name).is_some()
         || name.starts_with(SNAPSHOT_PREFIX)
-        || previews::FILES.contains(&name)
+        || PREVIEW_FILES.contains(&name)
 }
 
 /// A small value kept beside the entries. The store gives none of them a meaning.

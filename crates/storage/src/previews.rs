@@ -7,9 +7,8 @@
 use std::io;
 
 use crate::Disk;
+pub(crate) use crate::format::PREVIEW_FILES as FILES;
 use crate::format::{FRAME_HEADER, Frame, Mark};
-
-pub(crate) const FILES: [&str; 3] = ["preview-0", "preview-1", "preview-2"];
 
 pub(crate) struct Preview {
     pub previous: Mark,

@@ -4,18 +4,18 @@ mod comparing;
 mod conversation;
 mod edits;
 mod plan;
+mod putting;
 mod reading;
 mod sources;
 mod submission;
 mod task;
 mod waiting;
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
 use countdown_copies::Fetched;
 use countdown_model::command::{Command, Done, Issue};
-use countdown_model::delivery::{self, Action, FromReceiver, Replace, Spelled, ToReceiver};
+use countdown_model::delivery::{self, FromReceiver, Replace, Spelled, ToReceiver};
 use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::refill::Terms;
@@ -72,55 +72,6 @@ enum Goal<'a> {
 }
 
 impl Client {
-    /// [Plans](Self::plan) a delivery of `local`, and [delivers](Self::deliver) that.
-    ///
-    /// If this device has downloaded those paths into that folder, what is as the download wrote it is not sent,
-    /// and [`Replace::Any`] replaces only the versions that were downloaded, wherever a download has looked.
-    pub async fn put(
-        &self,
-        cap: CapId,
-        local: &Path,
-        to: impl Into<Spelled>,
-        options: Put<'_>,
-    ) -> Result<Delivered, Refusal> {
-        self.put_all(cap, vec![(local.into(), to.into())], options).await
-    }
-
-    /// [`Self::put`] for several files or folders, each with its path in the share. They are one delivery.
-    pub async fn put_all(
-        &self,
-        cap: CapId,
-        sources: Vec<(PathBuf, Spelled)>,
-        options: Put<'_>,
-    ) -> Result<Delivered, Refusal> {
-        let mut plan = self.plan_sources(cap, sources, options).await?;
-        let (sent, plan) = (std::mem::take(&mut plan.sent), Arc::new(plan));
-        let own = plan.clone();
-        spawn_blocking(move || own.on_sending()).await.map_err(stopped)??;
-        let (mut delivered, parts) = self
-            .publish_parts(cap, sent, plan.bases.as_deref(), &options)
-            .await
-            .map_err(|it| plan.explain(it))?;
-        let tasks = parts.iter().flat_map(|it| &it.tasks);
-        let deleted = tasks.filter(|it| it.change.action == Action::Delete).map(Task::path);
-        let (own, deleted) = (plan.clone(), Vec::from_iter(deleted.cloned()));
-        spawn_blocking(move || own.on_delivered(&deleted)).await.map_err(stopped)?;
-        self.await_parts(cap, parts, &options).await?;
-        delivered.left.retain(|it| !plan.unsent.contains(it));
-        Ok(Delivered { unsent: plan.unsent.len() as u64, ..delivered })
-    }
-
-    /// What [`Self::put`] would send, but for the deletions of a trim. It hashes the files, and is free.
-    pub async fn plan_put(
-        &self,
-        cap: CapId,
-        local: &Path,
-        to: impl Into<Spelled>,
-        options: Put<'_>,
-    ) -> Result<Vec<Change>, Refusal> {
-        Ok(self.plan_sources(cap, vec![(local.into(), to.into())], options).await?.sent)
-    }
-
     /// The changes that bring the file `local` to `to`, or the contents of the folder `local` into `to`.
     /// A file that is put at the top keeps its name. It hashes the files, and is free.
     pub async fn plan(
@@ -134,21 +85,6 @@ impl Client {
         let local = local.to_owned();
         let plan = move || plan::changes(plan::find(&local, &to, &scope, None)?, replace, None);
         spawn_blocking(plan).await.map_err(stopped)?
-    }
-
-    /// Publishes all `changes` in one version, or none. Where several receivers share the paths, that holds for
-    /// each one's part, and no part is committed before all are staged.
-    ///
-    /// Success means that all is synced and published. Safe to repeat: what is staged is not paid for again.
-    pub async fn deliver(
-        &self,
-        cap: CapId,
-        changes: Vec<Change>,
-        options: Put<'_>,
-    ) -> Result<Delivered, Refusal> {
-        let (delivered, parts) = self.publish_parts(cap, changes, None, &options).await?;
-        self.await_parts(cap, parts, &options).await?;
-        Ok(delivered)
     }
 
     async fn publish_parts(

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use countdown_model::SharePath;
 use countdown_model::delivery::is_a_hidden_name;
 use rustix::fs::FileType;
-use rustix::io::Errno;
 
 use super::disk::{Status, Tree};
 use super::inode::Inode;
 use crate::file_tree::FileTree;
+pub use crate::places::is_gone;
 use crate::{FileEntry, Places};
 
 #[derive(Clone, PartialEq)]
@@ -142,10 +142,4 @@ impl FileCopy {
         let site = self.spot.site.spelled(Some(self.on_disk(path)));
         Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } }
     }
-}
-
-/// Whether a lookup failed because what had the name is no longer there.
-pub fn is_gone(error: &io::Error) -> bool {
-    let errno = Errno::from_io_error(error);
-    matches!(errno, Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NXIO))
 }

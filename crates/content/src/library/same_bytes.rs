@@ -8,10 +8,9 @@ use std::sync::OnceLock;
 
 use countdown_model::{Hash, Scope, SharePath};
 
-use super::disk::Status;
-use super::run::Run;
+use super::disk::{Status, Tree};
 use super::stored_version::StoredVersion;
-use crate::{FileEntry, Modified};
+use crate::{FileEntry, Modified, Places};
 
 /// A file's size and modification time, which a rename leaves as they are.
 type Look = (u64, Modified);
@@ -19,7 +18,8 @@ type Look = (u64, Modified);
 pub struct SameBytes<'a> {
     earlier: &'a [&'a StoredVersion],
     only: Scope,
-    run: &'a Run,
+    tree: &'a Tree,
+    places: &'a Places,
     sought: HashSet<Look>,
     /// The earlier files that have left their places. Read once some file is unfinished.
     moved: OnceLock<HashMap<Look, HashSet<Hash>>>,
@@ -35,11 +35,11 @@ impl<'a> SameBytes<'a> {
     pub fn new(
         earlier: &'a [&'a StoredVersion],
         only: Scope,
-        run: &'a Run,
+        (tree, places): (&'a Tree, &'a Places),
         statuses: impl Iterator<Item = Status>,
     ) -> Self {
         let sought = statuses.filter(|_| !earlier.is_empty()).map(look).collect();
-        Self { earlier, only, run, sought, moved: OnceLock::new() }
+        Self { earlier, only, tree, places, sought, moved: OnceLock::new() }
     }
 
     /// The hashes that the file at `path` may have had, if it has been neither written nor dated.
@@ -57,7 +57,7 @@ impl<'a> SameBytes<'a> {
         let mut moved: HashMap<_, HashSet<_>> = HashMap::new();
         let is_wanted = |path: &SharePath, _| path.is_root() || self.only.reveals(path);
         let is_at = |path: SharePath, sought| {
-            let file = self.run.tree.entry(&self.run.places.spelling(&path));
+            let file = self.tree.entry(&self.places.spelling(&path));
             let status = file.and_then(|file| Status::of(&file));
             status.is_ok_and(|status| look(status) == sought)
         };

@@ -14,7 +14,9 @@ mod folder;
 mod inheriting;
 mod log;
 mod modes;
+pub(crate) mod neighbours;
 mod place;
+mod submissions;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

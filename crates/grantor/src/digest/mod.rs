@@ -74,7 +74,7 @@ mod tests {
     use crate::raft::LogId;
 
     #[test]
-    fn only_a_mark_of_the_present_format_is_hashed() {
+    fn only_a_mark_of_a_format_that_rolls_is_hashed() {
         let roster = Roster { group: GroupId([1; 16]), members: Vec::new() };
         let ledger = Ledger::found(roster.group, DeviceId([2; 32]), "admin".parse().unwrap());
         let mark = Entry { log_id: LogId::new_term_index(0, 1), payload: EntryPayload::Blank };
@@ -83,7 +83,7 @@ mod tests {
             state.head.applied = LogId::new_term_index(0, 0);
             let digests = Digests::default();
             digests.on_entry(&mark, &state);
-            assert_eq!(digests.marked.lock().is_some(), format == FORMAT, "format {format}");
+            assert_eq!(digests.marked.lock().is_some(), format >= 9, "format {format}");
         }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use countdown_ledger::snapshot::Envelope;
 use countdown_ledger::{FORMAT, Ledger};
-use countdown_model::{DeviceId, Position};
+use countdown_model::{Backoff, DeviceId, Position};
 use countdown_storage::{Condition, Disk, Register, Store};
 use countdown_upgrade::Upgradable;
 use countdown_wire::decode;
@@ -30,10 +30,10 @@ use crate::checks::rule::StoredStops;
 use crate::entry::Proposal;
 use crate::recovery::rule::{LogEnd, memberships_in_force};
 use crate::recovery::starts::Starts;
+use crate::recovery::vouching::LastWitness;
 use crate::state::{Head, State, unreadable};
 use index::Index;
 pub use index::MemberHistory;
-use room::SnapshotFailure;
 pub use room::lacks_room;
 
 /// How much of the log is read at once. More fits a frame only if it is one entry.
@@ -62,6 +62,11 @@ struct DiskState {
     unreadable: Option<String>,
     /// Until the next snapshot is installed.
     snapshot_failure: Option<SnapshotFailure>,
+}
+
+struct SnapshotFailure {
+    trouble: String,
+    retry: Backoff,
 }
 
 impl Log {
@@ -219,6 +224,23 @@ impl Log {
             started,
         );
         Ok(snapshot)
+    }
+
+    /// What the folder records of the last witness that proved it.
+    pub fn last_witness(&self) -> io::Result<LastWitness> {
+        match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
+            Some(bytes) => decode_stored(&bytes),
+            None => Ok(LastWitness::Unrecorded),
+        }
+    }
+
+    /// Installs a snapshot, which ends any trouble with storing one.
+    pub async fn install(&self, snapshot: &SnapshotFile) -> io::Result<()> {
+        self.store.install(snapshot).await?;
+        if self.disk.lock().snapshot_failure.take().is_some() {
+            tracing::info!("this grantor has stored a snapshot again");
+        }
+        Ok(())
     }
 
     /// Drops the entries if they do not lead up to the installed snapshot.

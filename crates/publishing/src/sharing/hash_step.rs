@@ -46,7 +46,12 @@ pub(super) fn hash(
     let read = Vec::from_iter(jobs.iter().map(|job| job.item.path.clone()));
     let writers = Writers::new(options.watched.as_ref(), options.settle);
     let only = options.only.clone().unwrap_or_else(Scope::everything);
-    let same = SameBytes::new(earlier, only, run, jobs.iter().map(|job| job.item.status));
+    let same = SameBytes::new(
+        earlier,
+        only,
+        (&run.tree, &run.places),
+        jobs.iter().map(|job| job.item.status),
+    );
     let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers, same);
     let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
     let has_hashed_any = failures.len() < read.len();

@@ -6,16 +6,10 @@ use std::time::Duration;
 use countdown_model::Backoff;
 use tokio::time::sleep;
 
-use super::Log;
-use crate::raft::SnapshotFile;
+use super::{Log, SnapshotFailure};
 
 /// Each try may fill the disk for a moment.
 const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(16));
-
-pub struct SnapshotFailure {
-    trouble: String,
-    retry: Backoff,
-}
 
 /// Tells a full disk from the other ways in which a copy from a member can fail.
 pub fn lacks_room(error: &io::Error) -> bool {
@@ -26,15 +20,6 @@ pub fn lacks_room(error: &io::Error) -> bool {
 }
 
 impl Log {
-    /// Installs a snapshot, which ends any trouble with storing one.
-    pub async fn install(&self, snapshot: &SnapshotFile) -> io::Result<()> {
-        self.store.install(snapshot).await?;
-        if self.disk.lock().snapshot_failure.take().is_some() {
-            tracing::info!("this grantor has stored a snapshot again");
-        }
-        Ok(())
-    }
-
     /// Notes the trouble, and waits until another try is due.
     pub async fn pause_after_failed_snapshot(&self, error: &io::Error) {
         let cure = match error.kind() {

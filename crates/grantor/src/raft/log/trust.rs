@@ -6,7 +6,7 @@ use countdown_model::{DeviceId, Position};
 use countdown_storage::Register;
 use tokio::time::Instant;
 
-use super::{Log, decode_stored, encode};
+use super::{Log, encode};
 use crate::recovery::starts::Starts;
 use crate::recovery::vouching::LastWitness;
 
@@ -36,14 +36,6 @@ impl Log {
     pub fn has_only_the_voter(&self, me: DeviceId) -> io::Result<bool> {
         let latest = self.member_history()?.memberships.pop();
         Ok(latest.is_some_and(|membership| membership.voter_ids().eq([me])))
-    }
-
-    /// What the folder records of the last witness that proved it.
-    pub fn last_witness(&self) -> io::Result<LastWitness> {
-        match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
-            Some(bytes) => decode_stored(&bytes),
-            None => Ok(LastWitness::Unrecorded),
-        }
     }
 
     /// Erases the witness here, and then records that there is none.
