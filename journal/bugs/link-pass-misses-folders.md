@@ -20,4 +20,4 @@ A link's pass counts each listing twice. See [What a pass pays for](../what-a-pa
 
 ## Test
 
-`test_a_links_pass_pays_for_the_guides_wget_and_not_for_two` in `python/tests/test_passes.py`.
+`test_a_links_pass_pays_for_the_guides_wget_and_the_checksums_and_not_for_two` in `python/tests/test_passes.py`.

@@ -20,4 +20,4 @@ A link's pass counts each symbolic link as a copy of what it leads to. See [What
 
 ## Test
 
-`test_a_links_pass_pays_for_the_guides_wget_and_not_for_two` in `python/tests/test_passes.py`.
+`test_a_links_pass_pays_for_the_guides_wget_and_the_checksums_and_not_for_two` in `python/tests/test_passes.py`.

@@ -129,7 +129,7 @@ DELIVERIES: dict[str, dict[str, bytes | str]] = {
 
 
 @pytest.mark.parametrize("delivery", DELIVERIES)
-def test_a_links_pass_pays_for_the_guides_wget_and_not_for_two(
+def test_a_links_pass_pays_for_the_guides_wget_and_the_checksums_and_not_for_two(
     cluster: Cluster, source: Path, tmp_path: Path, delivery: str
 ) -> None:
     share, guide = Share(cluster, source), Path(__file__).parents[2] / "docs/guides/delivery.md"
@@ -138,6 +138,10 @@ def test_a_links_pass_pays_for_the_guides_wget_and_not_for_two(
     with readers.link(share, "--passes", 1) as held:
         line += f" -q --no-proxy -P {shlex.quote(str(tmp_path / 'got'))}"
         code = subprocess.call(["sh", "-c", line], env=os.environ | {"URL": held.cap})
+        for folder, _, _ in os.walk(tmp_path / "got"):
+            inside = "".join(f"{it}/" for it in Path(folder).relative_to(tmp_path / "got").parts)
+            url = f"{held.cap}{inside}?b3sums"
+            subprocess.check_call(["curl", "-fsS", "--noproxy", "*", "-o", os.devnull, url])
     assert code == (8 if delivery == "circles" else 0)
     assert 1.2 < granted(cluster, held.count) / cluster.served(held.count) < 2
 
