@@ -228,6 +228,7 @@ Those are model-labelled.
 - [A browser hides part of a folder from the upload page](browser-hides-part-of-a-folder.md)
 - [The checksums name files that the browser has renamed](browser-renames-files-of-the-checksums.md)
 - [A folder's checksums cover only one level](checksums-cover-one-level.md)
+- [One pass of a link pays for two runs of wget](link-pass-pays-for-two-wgets.md)
 - [Many paused viewers hold up a link's other listings](paused-viewers-hold-many-listings.md)
 - [A readmitted device's running gateways and mounts stay revoked](readmitted-gateway-stays-revoked.md)
 - [Small faults of the portal's pages](small-faults-of-the-portals-pages.md)
