@@ -103,3 +103,19 @@ None has a script. Some may have ended with the fixes since.
 - The first `share` after a restore waits for no partial mirror.
 
 Nobody tried a mount by a user other than root, links that lose packets, the Debian package, systemd, or thousands of tags or shares.
+
+## The testers of the first fixes
+
+Three more testers then read the fixes, and tried them on a debug build of 2649e9ac, each for about half an hour. Each find has its file among [the bugs](bugs/README.md).
+
+| Part | Finds | Of those, from the fixes | What held |
+|---|---|---|---|
+| Publishing, editing and pruning | 11 | 8 | Six random histories of submits, grants, killed mirrors and prunes lost no granted file. Release 0.8 lost one in two |
+| Reading by name, the portal and hung disks | 6 | 4 | 2,688 reads under 24 random sets of grants matched a model |
+| The core | 2 | 1 | 2,173 acknowledged revocations stood through kills, and swaps between 0.8 and this release |
+
+Only [one](bugs/python-denies-a-widened-range-of-frames.md) was mended at once. Most of the others refuse ordinary work. Their fixes stay, as those ended losses and wrong answers.
+
+The fault check played ten runs, with seeds 90911 to 90920, at a load of 200 to 380 on 32 cores. None broke a promise about counts, revocations or bytes. Eight failed `refill_200ms`, and two of those `no_stall`. No run on idle cores shows that the load was the cause. One failed `call_waits_6s` with calls of 8.3 s, which the tester laid to a rule that 0.8 has too. One failed `members_change`, with no room for snapshots.
+
+A real 0.8 group rolled to this release under the fault audit, with one grantor going back. The first run failed its look for stragglers, as the recording readers were already new. A run with another seed and older readers passed all 35 checks.
