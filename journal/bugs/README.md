@@ -992,6 +992,7 @@ Those are model-labelled.
 - [A slow `share` took back an `unshare`](share-takes-back-an-unshare.md)
 - [A former publisher with a small disk fails every `prune`](small-home-fails-every-prune.md)
 - [The version that a mirror kept as the last copy could not be granted](spared-version-cannot-be-granted.md)
+- [The receiver's sweep deletes a granted file just after a prune](sweep-deletes-a-granted-file-after-a-prune.md)
 - [After a large revocation, `unshare` said that live capabilities name the share](unshare-after-large-revocation.md)
 - [`unshare` took the last copy after a mirror had published one folder](unshare-after-path.md)
 - [`unshare` said that a whole folder lacked its files](unshare-blames-whole-folder.md)

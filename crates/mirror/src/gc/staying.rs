@@ -19,8 +19,8 @@ use crate::manifests::ask_any_peer;
 pub enum Reach {
     /// All that stay.
     Staying,
-    /// The newest, and the last few that changed these folders. That is enough for a file that was staged there, and
-    /// costs the same however long the share's history is.
+    /// The newest, those that a tag or a capability names, and the last few that changed these folders. That is enough
+    /// for a file that was staged there.
     Recent(Vec<SharePath>),
 }
 
@@ -77,9 +77,11 @@ impl Named {
         if sizes.is_empty() || share.ended {
             return Ok(named);
         }
+        let mut kept = client.kept_versions(share.name.clone()).await?;
+        // The history ends at a prune, which these outlast.
+        let pinned = Vec::from_iter(kept.iter().filter(|it| it.has_holders).map(|it| it.root));
         let (mut kept, paths, limit) = match reach {
             Reach::Staying => {
-                let mut kept = client.kept_versions(share.name.clone()).await?;
                 kept.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
                 (Vec::from_iter(kept.iter().map(|it| it.root)), vec![SharePath::root()], u32::MAX)
             }
@@ -90,7 +92,7 @@ impl Named {
         let (own, id, scope) = (library.clone(), share.id, Scope::new(paths, Vec::new())?);
         let (sought, within) = (sizes.clone(), scope.clone());
         (named, kept) = blocking(move || {
-            let roots = kept.iter().chain(&others).copied();
+            let roots = kept.iter().chain(&others).chain(&pinned).copied();
             let unlisted = named.add_recorded((&own, id), roots, newest, (&within, &sought));
             kept.retain(|it| unlisted.contains(it));
             (named, kept)
