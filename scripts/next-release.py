@@ -97,6 +97,11 @@ def add_command(source: Source) -> None:
         }
         Command::NewTerms => Ok(Done::Ok),""",
     )
+    source.before(
+        "crates/grantor/src/office/floors.rs",
+        "Command::RequireRelease(_) => sets(",
+        "Command::NewTerms => none(),",
+    )
     source.variant("src/commands/grantor.rs", "GrantorCommand", "NewTerms")
     source.before(
         "src/commands/grantor.rs",
