@@ -953,6 +953,7 @@ Those are model-labelled.
 ### Pruning and unsharing
 
 - [An absent mirror kept an unshared copy for good](absent-mirror-never-unshares.md)
+- [A test reads a reverted file before any peer serves it](flaky-read-after-a-revert.md)
 - [Inherited store fails prune](inherited-store-fails-prune.md)
 - [`prune --last-copy` deletes the only copy of a tagged file](last-copy-prune-deletes-a-tag.md)
 - [A mirror that missed a revert deletes the last copy of its file](late-mirror-deletes-a-reverted-file.md)

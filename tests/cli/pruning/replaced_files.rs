@@ -77,7 +77,8 @@ fn a_reverted_file_stays_once_its_mirror_has_gone() {
     let said = cluster.admin().run("mirror remove reel --to peer-1").stderr;
     assert!(said.contains("all of version 3, the newest"), "{said}");
     cluster.admin().ok("prune reel --keep 1");
-    assert_eq!(cluster.agent(1).ok(&format!("cat {reader} out/frame")), "take 1");
+    let read = || cluster.agent(1).run(&format!("cat {reader} out/frame")).stdout;
+    eventually("the reverted file is served", || (read() == b"take 1").then_some(()));
 }
 
 #[test]
